@@ -21,7 +21,10 @@ def _standardize_feature(feature: dict[str, Any], frame: pd.DataFrame) -> ArrayL
     column, category = frame[feature["column"]], feature["category"]
     if column.dtype.kind in "iuf":
         return np.asarray((column == pd.to_numeric(category, errors="coerce")).fillna(False), float)
-    return np.asarray(column.astype(str).str.strip().str.lower() == category.lower(), float)
+    texts = column.astype(str).str.strip()
+    if feature.get("match") == "exact" and column.dtype != bool:
+        return np.asarray(texts == category, float)
+    return np.asarray(texts.str.lower() == category.lower(), float)
 
 
 def convert_to_sklearn(model: dict[str, Any]) -> LogisticRegression:

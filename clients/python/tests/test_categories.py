@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -63,6 +64,20 @@ def test_a_category_matches_another_unicode_form_unless_the_job_lists_that() -> 
     assert encode_categories([composed, decomposed], [composed, decomposed]) == [1, 0, 0, 1]
 
 
+@pytest.mark.parametrize("dtype", ["object", "int64", "Int64", "float32"])
+def test_a_number_matches_the_only_exact_category_of_its_value(dtype: str) -> None:
+    def encode_number(number: int) -> list[float]:
+        frame = pd.DataFrame({"zip": pd.Series([number], dtype=dtype), "event_id": 0})
+        events = Events.convert_frame(
+            frame, [("zip", "01067", "exact"), ("zip", "0123", "exact"), ("zip", "123", "exact")]
+        )
+        return list(np.frombuffer(events.view_features(0, 1)))
+
+    assert encode_number(1067) == [1, 0, 0]
+    with pytest.raises(InvalidEventError, match=r"'zip' has 123.*\['0123', '123'\].*dtype=str"):
+        encode_number(123)
+
+
 def test_a_column_name_matches_in_the_forms_that_spreadsheets_save() -> None:
     frame = pd.DataFrame({"\ufeffevent\xa0id": [1], "ho\u0308he": [2.0]})
 
@@ -92,5 +107,22 @@ def test_a_cluster_learns_from_a_text_column(cluster: LocalCluster) -> None:
 
     snow, clear, fog, capitalized_snow = predictions
     assert snow == capitalized_snow > fog > clear
+    expected = convert_to_sklearn(model).predict_proba(standardize_features(model, frame[:4]))
+    np.testing.assert_allclose(predictions, expected[:, 1], rtol=1e-9)
+
+
+def test_a_cluster_keeps_exact_categories_of_its_streams_apart(tmp_path: Path) -> None:
+    codes = ["00123", "0123", "aB", "Ab"]
+    features = [{"name": "stream", "match": "exact", "categories": codes}]
+    frame = pd.DataFrame({"stream": codes * 1000, "event_id": range(4000), "label": [1, 0] * 2000})
+    with start_cluster(tmp_path, features=features, optimizer={"type": "adagrad"}) as started:
+        config = started.read_config()
+        with Producer(config, "test") as producer, Subscriber(config) as subscriber:
+            producer.send(frame, timeout_seconds=120)
+            producer.send(frame[:4].drop(columns="label"), timeout_seconds=120)
+            predictions = subscriber.poll(120, min_count=len(frame) + 4).predictions[-4:]
+        model = json.loads(run_command("model", "export", "--config", started.config_file))
+
+    assert list(predictions > 0.5) == [True, False, True, False]
     expected = convert_to_sklearn(model).predict_proba(standardize_features(model, frame[:4]))
     np.testing.assert_allclose(predictions, expected[:, 1], rtol=1e-9)

@@ -24,6 +24,7 @@ def list_features(entry: str | dict[str, Any]) -> list[dict[str, Any]]:
     column = entry["name"]
     return [
         {"name": f"{column}={category}", "scale": 1, "column": column, "category": category}
+        | {"is_exact": entry.get("match") == "exact"}
         for category in entry["categories"]
     ]
 

@@ -5,7 +5,7 @@ import unicodedata
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from decimal import Decimal
-from typing import Any
+from typing import Any, Literal
 
 import numpy as np
 import pandas as pd
@@ -17,9 +17,11 @@ from ecstream.errors import InvalidEventError
 DEFAULT_STREAM = "default"
 _NUMBER = re.compile(r"[+-]?(\d+\.?\d*|\.\d+)(e[+-]?\d{1,4})?", re.ASCII)
 _MAX_NUMBER_LENGTH = 40
+_INTEGER_AS_FLOAT = re.compile(r"(0|-?[1-9][0-9]*)\.0")
 
-# The name of a numeric column, or that of a text column with one of its categories.
-FeatureSource = str | tuple[str, str]
+# The name of a numeric column, or that of a text column with one of its categories, and "exact"
+# if the job has that value of `match`.
+FeatureSource = str | tuple[str, str] | tuple[str, str, Literal["exact"]]
 
 
 def list_column_names(features: Iterable[FeatureSource]) -> list[str]:
@@ -74,7 +76,7 @@ class FrameColumns:
             return self._frame.iloc[:, indexes].to_numpy()
         text_names = list_column_names(item for item in features if not isinstance(item, str))
         text_columns = {
-            name: _TextColumn(name, self.get_column(name), _list_categories(features, name))
+            name: _TextColumn(name, self.get_column(name), _create_matcher(features, name))
             for name in text_names
         }
         return np.array(
@@ -108,25 +110,27 @@ class FrameColumns:
 class _TextColumn:
     """Normalizes each distinct value of a column once."""
 
-    def __init__(self, name: str, column: "pd.Series[Any]", categories: Sequence[str]) -> None:
+    def __init__(
+        self, name: str, column: "pd.Series[Any]", matcher: "_ValueMatcher | _ExactMatcher"
+    ) -> None:
         try:
-            # As objects, True and 1 would be one value.
-            keys = (
-                column.map(_format_category, na_action="ignore")
-                if column.dtype == object
-                else column
-            )
-            self._value_indexes, values = pd.factorize(keys)
-            # pandas.factorize widens float16, whose shortest decimal form is the category.
-            dtype = np.float16 if column.dtype == np.float16 else None
-            texts = [_format_category(value) for value in np.asarray(values, dtype)]
+            if column.dtype == object:
+                # As objects, True and 1 would be one value.
+                keys = column.map(matcher.format_value, na_action="ignore")
+                self._value_indexes, values = pd.factorize(keys)
+                texts = list(values)
+            else:
+                self._value_indexes, values = pd.factorize(column)
+                # pandas.factorize widens float16, whose shortest decimal form is the category.
+                dtype = np.float16 if column.dtype == np.float16 else None
+                texts = [matcher.format_value(value) for value in np.asarray(values, dtype)]
         except TypeError as error:
             raise InvalidEventError(f"column {name!r} has {error}") from error
         # The index of a missing value is -1.
         self._other_values = np.array(
             [*(np.nan if is_missing_word(text) else 0.0 for text in texts), np.nan]
         )
-        matcher = _ValueMatcher(categories)
+        self._matcher = matcher
         self._indexes_by_category: dict[str | Decimal | None, list[int]] = defaultdict(list)
         for index, text in enumerate(texts):
             self._indexes_by_category[matcher.find_key(text)].append(index)
@@ -134,8 +138,35 @@ class _TextColumn:
     def encode_category(self, category: str) -> NDArray[np.float64]:
         """Returns 1 for each row that has `category`, and otherwise 0, or NaN if it is missing."""
         values = self._other_values.copy()
-        values[self._indexes_by_category[_normalize_value(category)]] = 1
+        values[self._indexes_by_category[self._matcher.find_key(category)]] = 1
         return values[self._value_indexes]
+
+
+class _ExactMatcher:
+    """Matches a string by its characters, and a number or a boolean by its value."""
+
+    def __init__(self, categories: Sequence[str]) -> None:
+        self._categories_by_scalar: dict[str | Decimal, list[str]] = defaultdict(list)
+        for category in categories:
+            self._categories_by_scalar[_normalize_value(category)].append(category)
+
+    def format_value(self, value: object) -> str:
+        """Raises TypeError for a number or a boolean that is the value of several categories."""
+        text = _format_category(value)
+        if isinstance(value, str):
+            return text
+        categories = self._categories_by_scalar.get(_normalize_value(text), [text])
+        if len(categories) > 1:
+            raise TypeError(
+                f"{text}, which can stand for each of the categories {categories}; "
+                "read the column with dtype=str"
+            )
+        return categories[0]
+
+    def find_key(self, text: str) -> str:
+        """Ignores surrounding whitespace, the Unicode form of accents and an integer's ".0"."""
+        key = _compose_text(text.replace("\xa0", " ").strip())
+        return key.removesuffix(".0") if _INTEGER_AS_FLOAT.fullmatch(key) else key
 
 
 class _ValueMatcher:
@@ -148,6 +179,9 @@ class _ValueMatcher:
             for value in reversed(values)
         }
 
+    def format_value(self, value: object) -> str:
+        return _format_category(value)
+
     def find_key(self, text: str) -> str | Decimal | None:
         """Returns the normalized form of the value that `text` matches."""
         if (key := _normalize_value(text)) in self._keys:
@@ -159,8 +193,12 @@ def _compose_text(text: str) -> str:
     return unicodedata.normalize("NFC", text)
 
 
-def _list_categories(features: Iterable[FeatureSource], column_name: str) -> list[str]:
-    return [item[1] for item in features if not isinstance(item, str) and item[0] == column_name]
+def _create_matcher(
+    features: Iterable[FeatureSource], column_name: str
+) -> _ValueMatcher | _ExactMatcher:
+    sources = [item for item in features if not isinstance(item, str) and item[0] == column_name]
+    categories = [source[1] for source in sources]
+    return _ExactMatcher(categories) if "exact" in sources[0][2:] else _ValueMatcher(categories)
 
 
 def _format_category(value: object) -> str:
@@ -189,10 +227,22 @@ def _normalize_value(text: str) -> str | Decimal:
     return Decimal(value) if is_number else value
 
 
-def require_feature_with_label(labels: NDArray[np.float64], features: NDArray[np.float64]) -> None:
-    """Refuses a label whose features are all missing, which would train only the intercept."""
-    rows = np.flatnonzero(~np.isnan(labels) & np.isnan(features[:, :1]).all(axis=1))
-    rows = rows[np.isnan(features[rows]).all(axis=1)]
+def is_category_of(feature: FeatureSource, column_name: str) -> bool:
+    return not isinstance(feature, str) and (
+        feature[0].strip().lower() == column_name.strip().lower()
+    )
+
+
+def require_feature_with_label(
+    labels: NDArray[np.float64], features: NDArray[np.float64], indexes: Sequence[int]
+) -> None:
+    """Refuses a label whose features at `indexes` are all missing.
+
+    It would train only the intercept. If `indexes` is empty, every feature counts.
+    """
+    columns = list(indexes or range(features.shape[1]))
+    rows = np.flatnonzero(~np.isnan(labels) & np.isnan(features[:, columns[:1]]).all(axis=1))
+    rows = rows[np.isnan(features[rows][:, columns]).all(axis=1)]
     if len(rows) > 0:
         raise InvalidEventError(
             f"event {rows[0]} has a label but no value of any feature; repeat the event's features "

@@ -6,7 +6,13 @@ from typing import Literal
 
 import pandas as pd
 
-from ecstream._frames import FeatureSource, FrameColumns, list_column_names, normalize_name
+from ecstream._frames import (
+    FeatureSource,
+    FrameColumns,
+    is_category_of,
+    list_column_names,
+    normalize_name,
+)
 from ecstream._nodes import Nodes
 from ecstream.events import Events
 from ecstream.v1.ecstream_pb2 import GetJobRequest, JobDescription
@@ -60,7 +66,13 @@ def convert_frame(
 
 
 def _list_feature_sources(job: JobDescription) -> list[FeatureSource]:
-    return [(item.column, item.category) if item.category else item.name for item in job.features]
+    return list(map(_describe_source, job.features))
+
+
+def _describe_source(feature: JobDescription.Feature) -> FeatureSource:
+    if feature.is_exact:
+        return feature.column, feature.category, "exact"
+    return (feature.column, feature.category) if feature.category else feature.name
 
 
 def _list_feature_columns(job: JobDescription) -> list[str]:
@@ -72,7 +84,11 @@ def _select_column_names(columns: FrameColumns, jobs: Sequence[JobDescription]) 
     found_names: dict[int, str] = {}
     used_names: set[str] = set()
     for job in [*reversed(jobs), JobDescription()]:
-        used_names.update(map(normalize_name, _list_feature_columns(job)))
+        stream_column = _list_column_names(job)[0]
+        features = [
+            item for item in _list_feature_sources(job) if not is_category_of(item, stream_column)
+        ]
+        used_names.update(map(normalize_name, list_column_names(features)))
         for field, name in enumerate(_list_column_names(job)):
             if columns.has_column(name) and normalize_name(name) not in used_names:
                 found_names.setdefault(field, name)

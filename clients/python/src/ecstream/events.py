@@ -11,6 +11,7 @@ from numpy.typing import ArrayLike, NDArray
 from ecstream._frames import (
     FeatureSource,
     FrameColumns,
+    is_category_of,
     list_column_names,
     normalize_name,
     require_feature_with_label,
@@ -78,8 +79,9 @@ class Events:
         """Takes event_id, the features, and any stream, label, sample_weight, served_prediction.
 
         Names match as in a CSV. In `feature_names`, a pair such as ("carrier", "UA") is a category
-        of a text column. `label_values` are the job's negative_label and positive_label. A
-        labelled row must have a value of some feature, unless `allow_labels_without_features`.
+        of a text column, and ("carrier", "UA", "exact") one of a column with `match: exact`.
+        `label_values` are the job's negative_label and positive_label. A labelled row must have a
+        value of some feature other than the stream, unless `allow_labels_without_features`.
         """
         columns = FrameColumns(frame)
         required_names = [id_column, *list_column_names(feature_names)]
@@ -102,7 +104,12 @@ class Events:
             ),
         )
         if not allow_labels_without_features:
-            require_feature_with_label(events._labels, events._features)
+            indexes = [
+                index
+                for index, feature in enumerate(feature_names)
+                if not is_category_of(feature, stream_column)
+            ]
+            require_feature_with_label(events._labels, events._features, indexes)
         return events
 
     def __len__(self) -> int:

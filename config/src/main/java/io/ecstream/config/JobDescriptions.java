@@ -1,5 +1,6 @@
 package io.ecstream.config;
 
+import io.ecstream.core.model.CategoryMatch;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.InputColumns;
 import io.ecstream.core.model.Job;
@@ -37,7 +38,10 @@ public final class JobDescriptions {
             .setOffset(feature.offset())
             .setScale(feature.scale());
     if (feature.category() != null) {
-      description.setColumn(feature.getColumn()).setCategory(feature.category());
+      description
+          .setColumn(feature.getColumn())
+          .setCategory(feature.category())
+          .setIsExact(feature.match() == CategoryMatch.EXACT);
     }
     return description.build();
   }
@@ -48,8 +52,19 @@ public final class JobDescriptions {
             feature ->
                 feature.getCategory().isEmpty()
                     ? new Feature(feature.getName(), feature.getOffset(), feature.getScale())
-                    : Feature.createIndicator(feature.getColumn(), feature.getCategory()))
+                    : Feature.createIndicator(
+                        feature.getColumn(), feature.getCategory(), getMatch(feature)))
         .toList();
+  }
+
+  public static CategoryMatch getMatch(JobDescription.Feature feature) {
+    return feature.getIsExact() ? CategoryMatch.EXACT : CategoryMatch.LOOSE;
+  }
+
+  /** Returns whether {@code feature} is a category of the stream column of {@code job}. */
+  public static boolean isStreamCategory(JobDescription job, JobDescription.Feature feature) {
+    return Feature.normalizeName(feature.getColumn())
+        .equals(Feature.normalizeName(getColumns(job).stream()));
   }
 
   /** Returns the name of the input column from which {@code feature} is read. */

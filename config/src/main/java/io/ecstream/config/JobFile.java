@@ -1,5 +1,6 @@
 package io.ecstream.config;
 
+import io.ecstream.core.model.CategoryMatch;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.InputColumns;
 import io.ecstream.core.model.Job;
@@ -100,10 +101,15 @@ public final class JobFile {
 
   /** Returns the feature of a numeric column, or one for each category of a text column. */
   private static List<Feature> parseFeatures(YamlValue value) {
-    YamlMapping entry = value.asMapping(List.of("name", "offset", "scale", "categories"));
+    YamlMapping entry = value.asMapping(List.of("name", "offset", "scale", "categories", "match"));
     String name = entry.getRequired("name").asText();
     YamlValue categories = entry.getOptional("categories").orElse(null);
+    Optional<CategoryMatch> match =
+        entry.getOptional("match").map(rule -> rule.asEnum(CategoryMatch.class));
     if (categories == null) {
+      if (match.isPresent()) {
+        throw value.createError("match applies to categories; add them, or remove match");
+      }
       return value.callWithLocation(
           () ->
               List.of(
@@ -118,7 +124,10 @@ public final class JobFile {
     return value.callWithLocation(
         () ->
             categories.asList().stream()
-                .map(category -> Feature.createIndicator(name, category.asText()))
+                .map(
+                    category ->
+                        Feature.createIndicator(
+                            name, category.asText(), match.orElse(CategoryMatch.LOOSE)))
                 .toList());
   }
 
@@ -194,6 +203,9 @@ public final class JobFile {
       entry.put("offset", first.offset());
       entry.put("scale", first.scale());
     } else {
+      if (first.match() != CategoryMatch.LOOSE) {
+        entry.put("match", EnumNames.format(first.match()));
+      }
       entry.put("categories", columnFeatures.stream().map(Feature::category).toList());
     }
     return entry;

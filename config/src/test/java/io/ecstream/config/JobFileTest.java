@@ -69,6 +69,20 @@ class JobFileTest {
   }
 
   @Test
+  void recordsExactMatching() throws IOException {
+    Job job = readJob("features: [{name: id, match: exact, categories: [00123, 0123, ab, AB]}]");
+
+    assertThat(job.getFeatureNames()).containsExactly("id=00123", "id=0123", "id=ab", "id=AB");
+    assertThat(readJob(JobFile.format(job))).isEqualTo(job);
+    assertThat(JobDescriptions.listFeatures(JobDescriptions.describeJob(job)))
+        .isEqualTo(job.features());
+    assertThat(
+            readJob("features: [{name: id, categories: [a]}]")
+                .hasSameInputs(readJob("features: [{name: id, match: exact, categories: [a]}]")))
+        .isFalse();
+  }
+
+  @Test
   void distinguishesACategoryFromANumericColumnOfItsName() throws IOException {
     Job categorical = readJob("features: [{name: a, categories: [b]}]");
     Job numeric = readJob("features: [{name: a=b}]");
@@ -80,6 +94,11 @@ class JobFileTest {
   @CsvSource(
       delimiter = '|',
       value = {
+        "{name: a, match: exact}|match applies to categories",
+        "{name: a, categories: [00123, 0123]}|set match: exact",
+        "{name: a, categories: [ab, AB]}|set match: exact",
+        "{name: a, match: exact, categories: [7, 7.0]}|is a duplicate",
+        "{name: a, match: exact, categories: [B]}, {name: a=B}|is a duplicate",
         "{name: a, categories: []}|the list is empty",
         "{name: a, categories: b}|expected a list",
         "{name: a, categories: [' ']}|is blank",

@@ -2,10 +2,12 @@ package io.ecstream.kafka;
 
 import io.ecstream.client.EventColumnsBuilder;
 import io.ecstream.client.Producer;
+import io.ecstream.config.fields.UnknownCategoryReporter;
 import io.ecstream.kafka.format.EventDecoder;
 import io.ecstream.kafka.format.EventFormat;
 import io.ecstream.kafka.format.InvalidRecord;
 import io.ecstream.protocol.InvalidEventException;
+import io.ecstream.protocol.v1.EventColumns;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,6 +24,7 @@ import org.apache.kafka.common.utils.Utils;
 final class StepDecoder {
   private final Producer producer;
   private final EventDecoder decoder;
+  private final UnknownCategoryReporter unknownCategories;
   private final boolean skipsInvalidRecords;
   private final ConnectorListener listener;
   private final Set<String> reportedNotices;
@@ -43,6 +46,8 @@ final class StepDecoder {
     this.producer = producer;
     this.listener = listener;
     this.decoder = new EventDecoder(format, this::reportAbsentFeature);
+    this.unknownCategories =
+        new UnknownCategoryReporter(format.names().getJob(), listener::onWarning);
     this.skipsInvalidRecords = options.skipsInvalidRecords();
   }
 
@@ -86,11 +91,17 @@ final class StepDecoder {
       fingerprints.put(last.partition(), RecordFingerprint.hashRecord(last));
     }
     return new ImportStep(
-        events.getEventCount() == 0 ? null : producer.prepareRequest(events.takeColumns()),
+        events.getEventCount() == 0 ? null : producer.prepareRequest(takeEvents(events)),
         nextOffsets,
         fingerprints,
         skippedRecords,
         failure);
+  }
+
+  private EventColumns takeEvents(EventColumnsBuilder builder) {
+    EventColumns events = builder.takeColumns();
+    unknownCategories.addEvents(events);
+    return events;
   }
 
   private void reportAbsentFeature(String name) {

@@ -1,6 +1,7 @@
 package io.ecstream.cli.bench;
 
 import io.ecstream.bench.load.LoadSpec;
+import io.ecstream.config.JobDescriptions;
 import io.ecstream.core.model.Job;
 import io.ecstream.verify.check.ReferenceKind;
 import io.ecstream.verify.workload.Dataset;
@@ -64,7 +65,7 @@ final class LoadOptions {
       names = "--request-events",
       paramLabel = "N",
       description =
-          "The most events in a request; 1 sends single events. Default: a full micro-batch.")
+          "The most events in a request; 1 sends single events. Default: the most that the job allows.")
   private @Nullable Integer requestEvents;
 
   @Option(
@@ -92,10 +93,10 @@ final class LoadOptions {
   }
 
   LoadSpec createSpec(Dataset data, Job job, int sourceCount, int generatorCount) {
-    int maxEvents = job.getBatchEventLimit();
+    int maxEvents = JobDescriptions.describeJob(job).getMaxRequestEvents();
     if (requestEvents != null && requestEvents > maxEvents) {
       throw new IllegalArgumentException(
-          "--request-events is %d, but a micro-batch of this job has at most %d events"
+          "--request-events is %d, but a request for this job has at most %d events"
               .formatted(requestEvents, maxEvents));
     }
     if (producerCount != null && producerCount < generatorCount) {

@@ -96,14 +96,27 @@ public final class CsvRow {
     }
   }
 
+  /**
+   * Returns the field as an exact category. A number that can have a decimal comma gets a point,
+   * unless {@code isKnownValue} holds for its own spelling.
+   */
+  String getExactValueText(int column, Predicate<String> isKnownValue) {
+    String field = getDecodedText(column);
+    return !field.contains(",")
+            || numberParsers[column].mark() == DecimalMark.POINT
+            || isKnownValue.test(field)
+        ? field
+        : replaceDecimalComma(field);
+  }
+
   /** Like {@link #getDecodedText}, but a number with the file's decimal comma gets a point. */
   public String getTextWithDecimalPoint(int column) {
     String field = getDecodedText(column);
-    boolean hasDecimalComma =
-        numberParsers[column].mark() == DecimalMark.COMMA
-            && field.contains(",")
-            && FORMATTED_NUMBER.matcher(field).matches();
-    return hasDecimalComma
+    return numberParsers[column].mark() == DecimalMark.COMMA ? replaceDecimalComma(field) : field;
+  }
+
+  private static String replaceDecimalComma(String field) {
+    return field.contains(",") && FORMATTED_NUMBER.matcher(field).matches()
         ? Objects.requireNonNullElse(DecimalMark.COMMA.normalizeNumber(field.strip()), field)
         : field;
   }

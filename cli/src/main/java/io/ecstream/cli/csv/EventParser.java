@@ -207,7 +207,7 @@ final class EventParser {
       try {
         event.validateValues(validator);
         if (!options.allowsLabelsWithoutFeatures) {
-          FieldValues.requireFeatureWithLabel(label, features);
+          featureParser.requireFeatureWithLabel(label, features);
         }
       } catch (InvalidEventException e) {
         throw new CsvException(header.inputName(), row.getLine(), e.getReason());

@@ -1,6 +1,7 @@
 package io.ecstream.cli.csv;
 
 import io.ecstream.config.fields.FeatureColumn;
+import io.ecstream.config.fields.LabelFeatureCheck;
 import io.ecstream.protocol.v1.JobDescription;
 import java.util.Arrays;
 import java.util.List;
@@ -13,6 +14,7 @@ final class FeatureParser {
   private final FeatureColumn[] columns;
   private final int[] headerIndexes;
   private final int featureCount;
+  private final LabelFeatureCheck labelFeatureCheck;
 
   /**
    * Marks the numeric columns of an earlier job that a later one has removed or given categories.
@@ -31,6 +33,7 @@ final class FeatureParser {
     columns = featureColumns.toArray(FeatureColumn[]::new);
     headerIndexes = header.getColumns(featureColumns.stream().map(FeatureColumn::getName).toList());
     featureCount = job.getFeaturesCount();
+    labelFeatureCheck = new LabelFeatureCheck(job);
     acceptsText = new boolean[columns.length];
     isRemoved = new boolean[columns.length];
     boolean[] hasCategories = new boolean[header.names().size()];
@@ -68,6 +71,10 @@ final class FeatureParser {
     }
   }
 
+  void requireFeatureWithLabel(double label, double[] features) {
+    labelFeatureCheck.requireFeature(label, features);
+  }
+
   /** Returns whether one of {@code fields}, which follow the header's order, is a category. */
   boolean hasCategory(List<String> fields) {
     return IntStream.range(0, columns.length)
@@ -77,7 +84,9 @@ final class FeatureParser {
 
   private @Nullable String readCategory(CsvRow row, int index) {
     try {
-      return row.getValueText(headerIndexes[index], columns[index]::hasCategory);
+      return columns[index].isExact()
+          ? row.getExactValueText(headerIndexes[index], columns[index]::hasCategory)
+          : row.getValueText(headerIndexes[index], columns[index]::hasCategory);
     } catch (CsvException e) {
       if (isRemoved[index]) {
         return null;

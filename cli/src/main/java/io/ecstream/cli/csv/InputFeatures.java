@@ -2,6 +2,7 @@ package io.ecstream.cli.csv;
 
 import io.ecstream.config.JobDescriptions;
 import io.ecstream.config.fields.FieldNames;
+import io.ecstream.core.model.FeatureMapping;
 import io.ecstream.core.model.InputColumns;
 import io.ecstream.protocol.v1.JobDescription;
 import java.util.ArrayList;
@@ -53,17 +54,30 @@ public final class InputFeatures {
         labelSource.labelValues());
   }
 
-  /** Returns the last of {@code jobs}, with the features that only the others have appended. */
+  /**
+   * Returns the last of {@code jobs}, with the features that only the others have appended. A
+   * category that two jobs match differently is two features of one name.
+   */
   public static JobDescription mergeFeatures(List<JobDescription> jobs) {
-    Map<String, JobDescription.Feature> featuresByName = new LinkedHashMap<>();
+    record Key(String name, boolean isExact) {}
+    Map<Key, JobDescription.Feature> featuresByKey = new LinkedHashMap<>();
     for (JobDescription job : jobs.reversed()) {
       job.getFeaturesList()
-          .forEach(feature -> featuresByName.putIfAbsent(feature.getName(), feature));
+          .forEach(
+              feature ->
+                  featuresByKey.putIfAbsent(
+                      new Key(feature.getName(), feature.getIsExact()), feature));
     }
     return jobs.getLast().toBuilder()
         .clearFeatures()
-        .addAllFeatures(featuresByName.values())
+        .addAllFeatures(featuresByKey.values())
         .build();
+  }
+
+  /** Returns the mapping from the features of {@code source} to those of {@code target}. */
+  public static FeatureMapping mapFeatures(JobDescription source, JobDescription target) {
+    return FeatureMapping.matchFeatures(
+        JobDescriptions.listFeatures(source), JobDescriptions.listFeatures(target));
   }
 
   /** Returns {@code job} without the features that {@code header} lacks, unless it lacks all. */

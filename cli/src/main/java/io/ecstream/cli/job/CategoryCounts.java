@@ -3,7 +3,7 @@ package io.ecstream.cli.job;
 import io.ecstream.cli.csv.CsvException;
 import io.ecstream.cli.csv.CsvRow;
 import io.ecstream.config.fields.FieldValues;
-import io.ecstream.core.model.LabelValues;
+import io.ecstream.core.model.CategoryMatch;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,10 +18,21 @@ final class CategoryCounts {
   private static final int MAX_DISTINCT_COUNT = 10_000;
   private static final int MAX_CATEGORY_LENGTH = 200;
 
-  /** {@code text} is the first spelling of the value. */
-  record Category(String text, long count) {
+  /**
+   * A value of the column.
+   *
+   * @param text its first spelling
+   * @param otherText the first spelling that differs from {@code text}, if there is one
+   */
+  record Category(String text, @Nullable String otherText, long count) {
     private Category addCount(long difference) {
-      return new Category(text, count + difference);
+      return new Category(text, otherText, count + difference);
+    }
+
+    private Category mergeCategory(Category later) {
+      String laterOtherText = later.text.equals(text) ? later.otherText : later.text;
+      return new Category(
+          text, otherText != null ? otherText : laterOtherText, count + later.count);
     }
   }
 
@@ -32,12 +43,12 @@ final class CategoryCounts {
   void addField(CsvRow row, int column) {
     try {
       String text = row.getTextWithDecimalPoint(column).strip();
-      String value = LabelValues.composeValue(text);
+      String value = CategoryMatch.EXACT.normalizeText(text);
       // Among words, "none" is usually an answer and not the lack of one.
-      if (!FieldValues.isMissingWord(value) || value.equals("none")) {
+      if (!FieldValues.isMissingWord(value) || value.equalsIgnoreCase("none")) {
         presentCount++;
         if (text.length() <= MAX_CATEGORY_LENGTH) {
-          addCategory(value, new Category(text, 1));
+          addCategory(value, new Category(text, null, 1));
         }
       }
     } catch (CsvException e) {
@@ -58,7 +69,7 @@ final class CategoryCounts {
   }
 
   private void addCategory(String value, Category category) {
-    categoriesByValue.merge(value, category, (first, later) -> first.addCount(later.count()));
+    categoriesByValue.merge(value, category, Category::mergeCategory);
   }
 
   Collection<Category> getCategories() {

@@ -4,6 +4,7 @@ import com.google.common.primitives.Ints;
 import io.ecstream.cli.csv.CsvException;
 import io.ecstream.cli.csv.CsvHeader;
 import io.ecstream.cli.job.CategoryCounts.Category;
+import io.ecstream.core.model.CategoryMatch;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import java.io.PrintWriter;
@@ -37,6 +38,7 @@ final class FeatureInference {
   private final CsvHeader header;
   private final int[] includedColumns;
   private final int[] categoricalColumns;
+  private final int streamColumn;
   private final int maxCategoryCount;
   private final PrintWriter errors;
   private final Map<Integer, List<Feature>> featuresByColumn = new TreeMap<>();
@@ -44,17 +46,20 @@ final class FeatureInference {
   private final List<String> unusedTextColumns = new ArrayList<>();
   private double squareSum;
 
-  FeatureInference(CsvHeader header, JobInferenceOptions choices, PrintWriter errors) {
+  FeatureInference(
+      CsvHeader header, int streamColumn, JobInferenceOptions choices, PrintWriter errors) {
     this.header = header;
     this.includedColumns = header.getColumns(choices.includedNames);
     this.categoricalColumns = header.getColumns(choices.categoricalNames);
+    this.streamColumn = streamColumn;
     this.maxCategoryCount = choices.maxCategoryCount;
     this.errors = errors;
   }
 
   /** Returns whether the user has declared the values of {@code column} to be categories. */
   boolean isDeclaredCategorical(int column) {
-    return Ints.contains(categoricalColumns, column);
+    return Ints.contains(categoricalColumns, column)
+        || (column == streamColumn && Ints.contains(includedColumns, column));
   }
 
   /** Returns whether to count the values of a block of rows that has {@code blockProfile}. */
@@ -98,8 +103,9 @@ final class FeatureInference {
     } else if (!isIncluded && FeatureScaling.findTimeUnitsPerSecond(profile).isPresent()) {
       // Its values grow without bound, and so would the steps that training takes with them.
       errors.printf(
-          "note: column '%s' looks like a Unix time and is not a feature; --include overrides this%n",
-          name);
+          "note: column '%s' looks like %s and is not a feature; --include overrides this%n",
+          name,
+          FeatureScaling.holdsDateSerials(profile) ? "a spreadsheet's date serial" : "a Unix time");
     } else {
       addNumericColumn(column, profile);
     }
@@ -166,7 +172,7 @@ final class FeatureInference {
     putFeatures(
         column,
         categories.stream()
-            .map(category -> Feature.createIndicator(name, category.text()))
+            .map(category -> Feature.createIndicator(name, category.text(), CategoryMatch.EXACT))
             .toList());
     long coveredCount = categories.stream().mapToLong(Category::count).sum();
     squareSum += (double) coveredCount / rowCount;
@@ -181,6 +187,8 @@ final class FeatureInference {
     errors.printf(
         "note: column '%s' has %d %s%s%n",
         name, categories.size(), categories.size() == 1 ? "category" : "categories", remainder);
+    SpellingNotes.listNotes(name, categories, counts.getCategories())
+        .forEach(note -> errors.println("note: " + note));
   }
 
   private void putFeatures(int column, List<Feature> features) {

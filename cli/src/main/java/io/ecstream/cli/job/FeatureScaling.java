@@ -1,9 +1,9 @@
 package io.ecstream.cli.job;
 
+import io.ecstream.cli.csv.TimeRanges;
 import io.ecstream.core.model.Feature;
 import java.io.PrintWriter;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.OptionalDouble;
 import java.util.stream.DoubleStream;
 
@@ -15,11 +15,6 @@ final class FeatureScaling {
 
   /** Ten years of later timestamps then standardize to 41, below the default gradient_clip. */
   private static final Duration MIN_TIMESTAMP_SCALE = Duration.ofDays(90);
-
-  private static final long MIN_EPOCH_SECONDS =
-      Instant.parse("2005-01-01T00:00:00Z").getEpochSecond();
-  private static final long MAX_EPOCH_SECONDS =
-      Instant.parse("2060-01-01T00:00:00Z").getEpochSecond();
 
   private FeatureScaling() {}
 
@@ -44,15 +39,24 @@ final class FeatureScaling {
     return scaleVaryingColumn(name, numbers, profile.counts());
   }
 
-  /** Returns 1, 1e3, 1e6 or 1e9 if every value is a plausible Unix time in that unit. */
+  /**
+   * Returns the unit in which every value is a plausible time: 1, 1e3, 1e6 or 1e9 for a Unix time,
+   * or 1/86,400 for a date serial.
+   */
   static OptionalDouble findTimeUnitsPerSecond(ColumnProfile profile) {
-    return DoubleStream.of(1, 1e3, 1e6, 1e9)
-        .filter(
-            unitsPerSecond ->
-                profile.numbers().count() > 0
-                    && profile.counts().min() / unitsPerSecond >= MIN_EPOCH_SECONDS
-                    && profile.counts().max() / unitsPerSecond < MAX_EPOCH_SECONDS)
-        .findFirst();
+    return holdsDateSerials(profile)
+        ? OptionalDouble.of(TimeRanges.DAYS_PER_SECOND)
+        : DoubleStream.of(1, 1e3, 1e6, 1e9)
+            .filter(
+                unitsPerSecond ->
+                    TimeRanges.holdsUnixTimes(
+                        profile.counts().min(), profile.counts().max(), unitsPerSecond))
+            .findFirst();
+  }
+
+  /** Returns whether every value is a plausible date as a spreadsheet stores it. */
+  static boolean holdsDateSerials(ColumnProfile profile) {
+    return TimeRanges.holdsDateSerials(profile.counts().min(), profile.counts().max());
   }
 
   /**

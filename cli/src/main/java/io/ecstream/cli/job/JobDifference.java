@@ -63,6 +63,6 @@ public record JobDifference(Job previous, Job next) {
   }
 
   private FeatureMapping createMapping() {
-    return new FeatureMapping(previous.getFeatureNames(), next.getFeatureNames());
+    return FeatureMapping.matchFeatures(previous.features(), next.features());
   }
 }

@@ -99,13 +99,16 @@ final class JobInference {
     this.namedLabelValues = choices.listLabelValues();
     this.labelInference =
         new LabelInference(header, layout.label(), choices.negativeLabel, choices.positiveLabel);
-    this.featureInference = new FeatureInference(header, choices, errors);
+    this.featureInference = new FeatureInference(header, layout.stream(), choices, errors);
     Set<Integer> excludedColumns = new HashSet<>();
     layout.listIndexes().forEach(excludedColumns::add);
     // The default names are reserved even if other columns have their roles.
     EventLayout.findColumns(header, InputColumns.DEFAULTS)
         .listIndexes()
         .forEach(excludedColumns::add);
+    if (featureInference.isDeclaredCategorical(layout.stream())) {
+      excludedColumns.remove(layout.stream());
+    }
     Arrays.stream(header.getColumns(choices.excludedNames)).forEach(excludedColumns::add);
     checkCandidates("--include", choices.includedNames, excludedColumns);
     checkCandidates("--categorical", choices.categoricalNames, excludedColumns);

@@ -32,7 +32,7 @@ public final class JobInferenceOptions {
       names = "--include",
       paramLabel = "COLUMN",
       description =
-          "A column that is a feature although it holds dates or Unix times, or a number although it looks like a code. Repeatable.")
+          "A column that is a feature although it holds dates, times or the stream, or a number although it looks like a code. Repeatable.")
   List<String> includedNames = new ArrayList<>();
 
   @Option(

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.ecstream.config.EnumNames;
+import io.ecstream.core.model.CategoryMatch;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
@@ -28,7 +29,7 @@ public final class ModelFile {
   private static final List<String> MODEL_KEYS =
       List.of("loss", "version", "next_batch", "features", "weights", "intercept", "state");
   private static final List<String> FEATURE_KEYS =
-      List.of("name", "offset", "scale", "column", "category");
+      List.of("name", "offset", "scale", "column", "category", "match");
   private static final ObjectMapper MAPPER =
       new ObjectMapper()
           .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
@@ -79,6 +80,9 @@ public final class ModelFile {
               .put("scale", feature.scale());
       if (feature.category() != null) {
         entry.put("column", feature.getColumn()).put("category", feature.category());
+      }
+      if (feature.match() != CategoryMatch.LOOSE) {
+        entry.put("match", EnumNames.format(feature.match()));
       }
     }
     model.getCoefficients().getWeightsList().forEach(document.putArray("weights")::add);

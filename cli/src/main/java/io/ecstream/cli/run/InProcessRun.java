@@ -7,8 +7,10 @@ import io.ecstream.cli.csv.EventCsvReader;
 import io.ecstream.cli.csv.InputSource;
 import io.ecstream.cli.csv.JobSelection;
 import io.ecstream.cli.csv.ResultCsvWriter;
+import io.ecstream.cli.csv.TimeRanges;
 import io.ecstream.cli.job.ScalingCheck;
 import io.ecstream.config.JobDescriptions;
+import io.ecstream.config.fields.UnknownCategoryReporter;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
 import io.ecstream.protocol.Columns;
@@ -19,6 +21,8 @@ import io.ecstream.protocol.v1.ResultBatch;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +45,9 @@ record InProcessRun(List<Job> jobs, LabelDelay delay, CsvOptions csvOptions, Pri
     JobDescription description = describeBlocks(jobs.getFirst());
     Learner learner = new Learner(jobs.getFirst());
     ScalingCheck scalingCheck = new ScalingCheck(description, errors);
+    UnknownCategoryReporter unknownCategories =
+        new UnknownCategoryReporter(description, warning -> errors.println("warning: " + warning));
+    DoubleSummaryStatistics times = new DoubleSummaryStatistics();
     List<DelayedLabelRun> runs = jobs.stream().map(job -> new DelayedLabelRun(job, delay)).toList();
     try (EventCsvReader reader =
             EventCsvReader.open(file, csvOptions, _ -> new JobSelection(description, description));
@@ -51,6 +58,8 @@ record InProcessRun(List<Job> jobs, LabelDelay delay, CsvOptions csvOptions, Pri
         Block block = next;
         EventColumns events = block.input().events();
         scalingCheck.addEvents(events);
+        unknownCategories.addEvents(events);
+        Arrays.stream(block.input().epochSeconds()).filter(Double::isFinite).forEach(times);
         labels.addEvents(events, block.eventHashes());
         List<List<ResultBatch>> results =
             runs.parallelStream()
@@ -65,7 +74,13 @@ record InProcessRun(List<Job> jobs, LabelDelay delay, CsvOptions csvOptions, Pri
         progress.addCount(Columns.countEvents(events));
       }
     }
+    if (TimeRanges.holdsDateSerials(times.getMin(), times.getMax())) {
+      throw new IllegalArgumentException(
+          "--time-column has values from %s to %s, which can be a spreadsheet's date serials or seconds; save it as Unix times, or in a form such as 2024-05-31 14:00:00"
+              .formatted(times.getMin(), times.getMax()));
+    }
     scalingCheck.finishCheck();
+    unknownCategories.finishInput();
     return runs.stream().map(DelayedLabelRun::finishRun).toList();
   }
 

@@ -129,6 +129,24 @@ class SavedFormsTest extends CsvReaderFixture {
     assertThat(readEvents("x;y\n0,5;" + field)).containsExactly("default|0|NaN|[0.5, 1.0]");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "7 | 0,5;7,0 | 1.0",
+        "2.50 | 1;2,50 | 1.0",
+        "2,5 | 1;2,5 | 1.0",
+        "2.5 | 1;2,50 | 0.0"
+      })
+  void matchesAnExactCategoryWithADecimalComma(String category, String row, String expectedValue)
+      throws Exception {
+    job.removeFeatures(1);
+    addCategory(category);
+    job.getFeaturesBuilder(1).setIsExact(true);
+
+    assertThat(readEvents("x;y\n" + row).getFirst()).endsWith(", " + expectedValue + "]");
+  }
+
   @Test
   void keepsTwoFormsOfAnAccentApartIfTheJobListsBoth() throws Exception {
     job.removeFeatures(1);

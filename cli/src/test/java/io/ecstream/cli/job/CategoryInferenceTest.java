@@ -6,9 +6,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.ecstream.cli.CommandResult;
 import io.ecstream.cli.FileRotation;
 import io.ecstream.config.JobFile;
+import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -29,8 +32,8 @@ class CategoryInferenceTest {
   @TempDir Path directory;
 
   @Test
-  void selectsFrequentValuesInAnySpelling() throws IOException {
-    List<String> spellings = List.of("rain", "INF", "Snow", " snow", "SNOW", "NA", "none", "");
+  void selectsFrequentValues() throws IOException {
+    List<String> spellings = List.of("rain", "INF", "Snow", " Snow", "Snow ", "NA", "none", "");
     Path file = writeRows("weather", 800, row -> row < 9 ? "hail" : spellings.get(row % 8));
 
     CommandResult result = runSuccessfully("job", "init", file);
@@ -39,6 +42,56 @@ class CategoryInferenceTest {
         .containsExactly("weather=Snow", "weather=INF", "weather=none", "weather=rain");
     assertThat(result.errors())
         .contains("4 categories; the other values, in 9 rows, occur in fewer than 10 rows");
+  }
+
+  @Test
+  void keepsSimilarCodesApartAndNamesThem() throws IOException {
+    List<String> codes = List.of("00123", "0123", "0012E3", "012000", "aB", "Ab", "7", "7.0");
+    Path file = writeRows("customer_id", 800, row -> codes.get(row % 8));
+
+    CommandResult result = runSuccessfully("job", "init", file);
+
+    assertThat(JobFile.parseText(result.output()).features())
+        .extracting(Feature::category)
+        .containsExactlyInAnyOrderElementsOf(codes.subList(0, 7));
+    assertThat(result.errors())
+        .contains("merges the spellings '7' and '7.0'", "keeps '00123' and '0123' apart");
+  }
+
+  @Test
+  void learnsOppositeWeightsForCodesOfEqualValue() throws IOException {
+    Path file = writeRows("customer_id", 2000, row -> row % 2 == 0 ? "00123" : "0123");
+    Path model = directory.resolve("model.json");
+
+    runSuccessfully("run", file, "--model", model);
+
+    JsonNode document = new ObjectMapper().readTree(model.toFile());
+    assertThat(document.at("/features/0/match").asText()).isEqualTo("exact");
+    assertThat(document.at("/weights/0").asDouble()).isLessThan(-1);
+    assertThat(document.at("/weights/1").asDouble()).isGreaterThan(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stream", "depot"})
+  void takesTheStreamAsAFeatureOnRequest(String name) throws IOException {
+    Path file = writeRows(name + ",x", 100, row -> row % 2 + 10 + "," + row);
+    String option = "--stream-column=" + name;
+
+    assertThat(listFeatures(runSuccessfully("job", "init", file, option))).containsExactly("x");
+    assertThat(listFeatures(runSuccessfully("job", "init", file, option, "--include=" + name)))
+        .containsExactly(name + "=10", name + "=11", "x");
+  }
+
+  @Test
+  void leavesOutDateSerialsUnlessTheyAreIncluded() throws IOException {
+    Path file = writeRows("shipped,x", 100, row -> 45_365 + row / 8.0 + "," + row * 500);
+
+    CommandResult result = runSuccessfully("job", "init", file);
+    assertThat(listFeatures(result)).containsExactly("x");
+    assertThat(result.errors()).contains("'shipped' looks like a spreadsheet's date serial");
+    String job = runSuccessfully("job", "init", file, "--include=shipped").output();
+    assertThat(JobFile.parseText(job).features().getFirst().scale())
+        .isCloseTo(90, withinPercentage(1e-9));
   }
 
   @Test
@@ -162,7 +215,7 @@ class CategoryInferenceTest {
 
   @Test
   void listsEachValueOnceAndWithADecimalPoint() throws IOException {
-    String rows = "0;K\u00f6ln;7,5;1,5\n1;Ko\u0308ln;7,50;2,5\n".repeat(20);
+    String rows = "0;K\u00f6ln;7,5;1,5\n1;Ko\u0308ln;7,5;2,5\n".repeat(20);
     Path file = Files.writeString(directory.resolve("events.csv"), "label;city;size;x\n" + rows);
 
     assertThat(listFeatures(runSuccessfully("job", "init", file, "--categorical=size")))

@@ -210,6 +210,21 @@ class RunCommandTest {
   }
 
   @Test
+  void refusesDateSerialsAsTheTimesOfADelay() throws IOException {
+    Path input = writeInput("label,x,day\n1,1,45443.25\n0,2,45444.5\n");
+    assertThat(CommandResult.runForFailure("run", input, "--label-delay=1h", "--time-column=day"))
+        .contains("date serials");
+  }
+
+  @Test
+  void warnsOfValuesThatAreNoCategories() throws IOException {
+    Path job =
+        Files.writeString(directory.resolve("job.yaml"), "features: [{name: c, categories: [a]}]");
+    assertThat(runSuccessfully("run", writeInput("label,c\n1,a\n0,b\n"), "--job", job).errors())
+        .contains("50% of the last 2 values of 'c' are none of the job's categories");
+  }
+
+  @Test
   void refusesRowsThatAreNotInTimeOrder() throws IOException {
     Path input = writeInput("label,x,day\n1,1,2024-05-31\n0,2,2024-05-30T02:00:00+02:00\n");
     assertThat(CommandResult.runForFailure("run", input, "--label-delay=1h", "--time-column=day"))

@@ -1,8 +1,11 @@
 package io.ecstream.config.fields;
 
 import io.ecstream.config.JobDescriptions;
+import io.ecstream.core.model.CategoryMatch;
 import io.ecstream.core.model.LabelValues;
+import io.ecstream.protocol.InvalidEventException;
 import io.ecstream.protocol.v1.JobDescription;
+import java.nio.DoubleBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -15,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * column. Immutable.
  */
 public final class FeatureColumn {
-  private record Key(String name, boolean isCategorical) {}
+  private record Key(String name, boolean isCategorical, CategoryMatch match) {}
 
   /** The features that a text sets to 1, and the value of the column's other features. */
   private record Encoding(List<Integer> matchedIndexes, double otherValue) {}
@@ -31,17 +34,26 @@ public final class FeatureColumn {
   /** Saves the normalization of a text that is spelled as in the job. */
   private final Map<String, Encoding> encodingsByCategory = new HashMap<>();
 
+  /** Of an exact column, the categories that each number or boolean can stand for. */
+  private final Map<String, List<String>> categoriesByScalar = new HashMap<>();
+
   private FeatureColumn(JobDescription job, Key key, List<Integer> indexes) {
     this.key = key;
     featureIndexes = indexes.stream().mapToInt(Integer::intValue).toArray();
     for (int index : featureIndexes) {
-      String category = LabelValues.normalizeValue(job.getFeatures(index).getCategory());
+      String category = key.match().normalizeText(job.getFeatures(index).getCategory());
       indexesByNormalizedCategory.computeIfAbsent(category, _ -> new ArrayList<>()).add(index);
     }
     for (int index : featureIndexes) {
       String category = job.getFeatures(index).getCategory();
-      indexesByNormalizedCategory.putIfAbsent(
-          LabelValues.composeValue(category), findIndexes(LabelValues.normalizeValue(category)));
+      if (isExact()) {
+        categoriesByScalar
+            .computeIfAbsent(LabelValues.normalizeValue(category), _ -> new ArrayList<>())
+            .add(category);
+      } else {
+        indexesByNormalizedCategory.putIfAbsent(
+            LabelValues.composeValue(category), findIndexes(LabelValues.normalizeValue(category)));
+      }
       encodingsByCategory.put(category, computeEncoding(category));
     }
   }
@@ -51,7 +63,11 @@ public final class FeatureColumn {
     Map<Key, List<Integer>> indexesByKey = new LinkedHashMap<>();
     for (int index = 0; index < job.getFeaturesCount(); index++) {
       JobDescription.Feature feature = job.getFeatures(index);
-      Key key = new Key(JobDescriptions.getColumnName(feature), !feature.getCategory().isEmpty());
+      Key key =
+          new Key(
+              JobDescriptions.getColumnName(feature),
+              !feature.getCategory().isEmpty(),
+              JobDescriptions.getMatch(feature));
       indexesByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(index);
     }
     return indexesByKey.entrySet().stream()
@@ -65,6 +81,44 @@ public final class FeatureColumn {
 
   public boolean isCategorical() {
     return key.isCategorical();
+  }
+
+  public boolean isExact() {
+    return key.match() == CategoryMatch.EXACT;
+  }
+
+  /**
+   * Returns the text for {@link #encodeText} of a number or a boolean that is not given as text,
+   * such as a JSON number. It has no spelling of its own, so it matches a category by value.
+   *
+   * @throws InvalidEventException if several categories have that value
+   */
+  public String findScalarText(String scalar) {
+    List<String> categories =
+        isExact() ? categoriesByScalar.get(LabelValues.normalizeValue(scalar)) : null;
+    if (categories != null && categories.size() > 1) {
+      throw new InvalidEventException(
+          "field '%s' is %s, which can stand for each of the categories %s; send it as a string"
+              .formatted(getName(), scalar, categories));
+    }
+    return categories == null ? scalar : categories.getFirst();
+  }
+
+  /**
+   * Of a text column, returns 1 if the row at {@code rowStart} has a category, 0 if it has another
+   * value, and NaN if the value is missing.
+   */
+  double findHighestIndicator(DoubleBuffer rows, int rowStart) {
+    double highest = Double.NaN;
+    for (int index : featureIndexes) {
+      double value = rows.get(rowStart + index);
+      if (value == 0) {
+        highest = 0;
+      } else if (!Double.isNaN(value)) {
+        return 1;
+      }
+    }
+    return highest;
   }
 
   /** Writes the feature of a numeric column into {@code features}, which has those of the job. */
@@ -99,15 +153,15 @@ public final class FeatureColumn {
   }
 
   private Encoding computeEncoding(String text) {
-    String value = LabelValues.normalizeValue(text);
+    String value = key.match().normalizeText(text);
     return new Encoding(findIndexes(value), FieldValues.isMissingWord(value) ? Double.NaN : 0);
   }
 
   private List<Integer> findIndexes(String normalizedValue) {
     List<Integer> indexes = indexesByNormalizedCategory.get(normalizedValue);
-    return indexes != null
-        ? indexes
-        : indexesByNormalizedCategory.getOrDefault(
-            LabelValues.composeValue(normalizedValue), List.of());
+    if (indexes == null && !isExact()) {
+      indexes = indexesByNormalizedCategory.get(LabelValues.composeValue(normalizedValue));
+    }
+    return indexes == null ? List.of() : indexes;
   }
 }

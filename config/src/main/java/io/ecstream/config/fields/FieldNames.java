@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ public final class FieldNames {
 
   private final JobDescription job;
   private final List<FeatureColumn> featureColumns;
+  private final int streamFeatureField;
   private final List<String> currentNames = new ArrayList<>();
   private final Map<String, Alias> exactAliases = new HashMap<>();
   private final Map<String, Alias> normalizedAliases = new HashMap<>();
@@ -49,6 +51,21 @@ public final class FieldNames {
     job = jobs.getLast();
     featureColumns = FeatureColumn.listColumns(job);
     currentNames.addAll(listColumnNames(JobDescriptions.getColumns(job)));
+    List<String> streamColumns =
+        job.getFeaturesList().stream()
+            .filter(feature -> JobDescriptions.isStreamCategory(job, feature))
+            .map(JobDescription.Feature::getColumn)
+            .toList();
+    streamFeatureField =
+        IntStream.range(0, featureColumns.size())
+            .filter(index -> streamColumns.contains(featureColumns.get(index).getName()))
+            .map(index -> FIRST_FEATURE + index)
+            .findFirst()
+            .orElse(UNKNOWN);
+    if (streamFeatureField != UNKNOWN) {
+      addAlias(new Alias(getName(STREAM), STREAM, 0, null));
+      addAlias(new Alias(streamColumns.getFirst(), STREAM, 0, null));
+    }
     for (int age = 0; age < jobs.size(); age++) {
       JobDescription source = jobs.get(jobs.size() - 1 - age);
       // The features come first, since a job can have one with the name served_prediction.
@@ -86,7 +103,20 @@ public final class FieldNames {
   public boolean isCategorical(int field) {
     return field >= FIRST_FEATURE
         && field < getFeatureEndIndex()
-        && featureColumns.get(field - FIRST_FEATURE).isCategorical();
+        && getFeatureColumn(field).isCategorical();
+  }
+
+  /** Returns the column of {@code field}, which is a feature of the current job. */
+  public FeatureColumn getFeatureColumn(int field) {
+    return featureColumns.get(field - FIRST_FEATURE);
+  }
+
+  /**
+   * Returns the text column whose value is the stream, or {@link #UNKNOWN}. No name maps to it,
+   * since its name maps to {@link #STREAM}.
+   */
+  public int getStreamFeatureField() {
+    return streamFeatureField;
   }
 
   public String getName(int field) {

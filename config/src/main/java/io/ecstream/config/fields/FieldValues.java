@@ -1,7 +1,6 @@
 package io.ecstream.config.fields;
 
 import com.google.common.primitives.Longs;
-import io.ecstream.protocol.InvalidEventException;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -52,23 +51,5 @@ public final class FieldValues {
   /** Returns the sample weight of a field that is NaN if it is missing or absent. */
   public static double resolveSampleWeight(double value) {
     return Double.isNaN(value) ? 1 : value;
-  }
-
-  /**
-   * Refuses a label whose features are all missing. That is how a late label looks if it was not
-   * joined with its event, and it would train only the intercept.
-   */
-  public static void requireFeatureWithLabel(double label, double[] features) {
-    if (Double.isNaN(label)) {
-      return;
-    }
-    for (double feature : features) {
-      if (!Double.isNaN(feature)) {
-        return;
-      }
-    }
-    throw new InvalidEventException(
-        "the event has a label but no value of any feature; repeat the event's features with its label, as 'ecstream kafka join' does, or pass %s if they are all unknown"
-            .formatted(LABELS_WITHOUT_FEATURES_OPTION));
   }
 }

@@ -9,8 +9,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param category if not null, the value is 1 where a text column has this category, and the name
  *     is {@code column=category}; otherwise the value is the number in the column {@code name}
+ * @param match how a text is compared with {@code category}; {@code LOOSE} for a numeric column
  */
-public record Feature(String name, double offset, double scale, @Nullable String category) {
+public record Feature(
+    String name, double offset, double scale, @Nullable String category, CategoryMatch match) {
   private static final List<String> RESERVED_NAMES =
       List.of("stream", "event_id", "label", "sample_weight");
 
@@ -29,7 +31,8 @@ public record Feature(String name, double offset, double scale, @Nullable String
     if (column.isBlank()) {
       throw new IllegalArgumentException("features: a name is blank; give each feature a name");
     }
-    if (RESERVED_NAMES.contains(normalizeName(column))) {
+    boolean isStreamCategory = category != null && normalizeName(column).equals("stream");
+    if (RESERVED_NAMES.contains(normalizeName(column)) && !isStreamCategory) {
       throw new IllegalArgumentException(
           "features: the name '%s' is reserved, as are all of %s; rename the feature"
               .formatted(column, RESERVED_NAMES));
@@ -46,12 +49,12 @@ public record Feature(String name, double offset, double scale, @Nullable String
 
   /** Creates the feature of a numeric column. */
   public Feature(String name, double offset, double scale) {
-    this(name, offset, scale, null);
+    this(name, offset, scale, null, CategoryMatch.LOOSE);
   }
 
   /** Returns the feature that is 1 where {@code column} has {@code category}. */
-  public static Feature createIndicator(String column, String category) {
-    return new Feature(column + "=" + category, 0, 1, category);
+  public static Feature createIndicator(String column, String category, CategoryMatch match) {
+    return new Feature(column + "=" + category, 0, 1, category, match);
   }
 
   /** Returns the name of the input column from which the value is read. */

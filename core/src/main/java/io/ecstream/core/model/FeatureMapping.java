@@ -4,10 +4,13 @@ import io.ecstream.core.numeric.LittleEndian;
 import java.nio.ByteBuffer;
 import java.nio.DoubleBuffer;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Matches the features of a target job to those of a source job, by name. Immutable. */
 public final class FeatureMapping {
@@ -17,18 +20,69 @@ public final class FeatureMapping {
   private final int[] sourceIndexes;
   private final boolean isIdentity;
 
-  /** Names match as in a CSV header: without regard to case and surrounding whitespace. */
-  public FeatureMapping(List<String> sourceNames, List<String> targetNames) {
-    sourceCount = sourceNames.size();
-    Map<String, Integer> indexesByName = new HashMap<>();
-    for (int index = 0; index < sourceCount; index++) {
-      indexesByName.put(Feature.normalizeName(sourceNames.get(index)), index);
+  /** {@code exactCategory} is null unless the feature is a category with exact matching. */
+  private record Key(String name, @Nullable String exactCategory) {
+    static Key describeFeature(Feature feature) {
+      return new Key(
+          feature.name(), feature.match() == CategoryMatch.EXACT ? feature.category() : null);
     }
-    sourceIndexes =
-        targetNames.stream()
-            .mapToInt(name -> indexesByName.getOrDefault(Feature.normalizeName(name), ABSENT))
-            .toArray();
+
+    boolean isOtherCategoryThan(Key other) {
+      return exactCategory != null
+          && other.exactCategory != null
+          && !exactCategory.equals(other.exactCategory);
+    }
+  }
+
+  /** Like {@link #matchFeatures}, for features of which none is an exact category. */
+  public FeatureMapping(List<String> sourceNames, List<String> targetNames) {
+    this(sourceNames, targetNames, name -> new Key(name, null));
+  }
+
+  private <T> FeatureMapping(List<T> source, List<T> target, Function<T, Key> createKey) {
+    List<Key> sourceKeys = source.stream().map(createKey).toList();
+    List<Key> targetKeys = target.stream().map(createKey).toList();
+    sourceCount = source.size();
+    sourceIndexes = new int[target.size()];
+    Arrays.fill(sourceIndexes, ABSENT);
+    matchRemainingKeys(sourceKeys, targetKeys, key -> key);
+    matchRemainingKeys(sourceKeys, targetKeys, Key::name);
+    matchRemainingKeys(sourceKeys, targetKeys, key -> Feature.normalizeName(key.name()));
     isIdentity = Arrays.equals(sourceIndexes, IntStream.range(0, sourceCount).toArray());
+  }
+
+  /**
+   * Matches each source feature at most once. An equal name is preferred, and then one that differs
+   * in case or surrounding whitespace, as in a CSV header. Two different exact categories never
+   * match.
+   */
+  public static FeatureMapping matchFeatures(List<Feature> source, List<Feature> target) {
+    return new FeatureMapping(source, target, Key::describeFeature);
+  }
+
+  /** Gives each unmatched target the first unmatched source with an equal {@code selectPart}. */
+  private void matchRemainingKeys(
+      List<Key> sourceKeys, List<Key> targetKeys, Function<Key, Object> selectPart) {
+    BitSet matchedSources = new BitSet();
+    Arrays.stream(sourceIndexes).filter(index -> index != ABSENT).forEach(matchedSources::set);
+    Map<Object, List<Integer>> sourcesByPart =
+        IntStream.range(0, sourceCount)
+            .filter(index -> !matchedSources.get(index))
+            .boxed()
+            .collect(Collectors.groupingBy(index -> selectPart.apply(sourceKeys.get(index))));
+    for (int target = 0; target < sourceIndexes.length; target++) {
+      if (sourceIndexes[target] != ABSENT) {
+        continue;
+      }
+      Key key = targetKeys.get(target);
+      for (int source : sourcesByPart.getOrDefault(selectPart.apply(key), List.of())) {
+        if (!matchedSources.get(source) && !key.isOtherCategoryThan(sourceKeys.get(source))) {
+          sourceIndexes[target] = source;
+          matchedSources.set(source);
+          break;
+        }
+      }
+    }
   }
 
   public int getSourceCount() {

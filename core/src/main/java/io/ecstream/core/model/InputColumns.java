@@ -37,15 +37,21 @@ public record InputColumns(
 
   /**
    * Throws {@link IllegalArgumentException} unless the columns and features have distinct names.
+   * Only the stream's column may also have categories.
    */
   void validateNames(List<Feature> features) {
     Set<String> usedNames = new HashSet<>();
-    features.forEach(feature -> usedNames.add(Feature.normalizeName(feature.getColumn())));
+    for (Feature feature : features) {
+      String column = Feature.normalizeName(feature.getColumn());
+      if (feature.category() == null || !column.equals(Feature.normalizeName(stream))) {
+        usedNames.add(column);
+      }
+    }
     usedNames.add("sample_weight");
     for (String name : List.of(stream, eventId, label)) {
       if (name.isBlank() || !usedNames.add(Feature.normalizeName(name))) {
         throw new IllegalArgumentException(
-            "columns: the name '%s' is blank or used twice; the stream, the event_id, the label, the sample_weight and each feature need separate columns"
+            "columns: the name '%s' is blank or used twice; the stream, the event_id, the label, the sample_weight and each feature need separate columns, except that the stream's column may have categories"
                 .formatted(name));
       }
     }

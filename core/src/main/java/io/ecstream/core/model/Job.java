@@ -104,11 +104,19 @@ public record Job(
     return features.stream().map(Feature::name).toList();
   }
 
-  /** Returns whether both jobs read the same features, in the same order, from the same columns. */
+  /**
+   * Returns whether both jobs read the same features, in the same order, from the same columns, and
+   * match their categories in the same way.
+   */
   public boolean hasSameInputs(Job other) {
     return getFeatureNames().equals(other.getFeatureNames())
         && listFeatureColumns().equals(other.listFeatureColumns())
+        && listCategoryMatches().equals(other.listCategoryMatches())
         && columns.equals(other.columns);
+  }
+
+  private List<CategoryMatch> listCategoryMatches() {
+    return features.stream().map(Feature::match).toList();
   }
 
   private List<String> listFeatureColumns() {
@@ -178,11 +186,17 @@ public record Job(
               .formatted(features.size(), MAX_FEATURES));
     }
     Set<String> names = new HashSet<>();
+    Set<String> normalizedNames = new HashSet<>();
     for (Feature feature : features) {
-      if (!names.add(Feature.normalizeName(feature.name()))) {
+      boolean ignoresCase = feature.match() == CategoryMatch.LOOSE;
+      if (!names.add(feature.name())
+          || (ignoresCase && !normalizedNames.add(Feature.normalizeName(feature.name())))) {
         throw new IllegalArgumentException(
-            "features: the name '%s' is a duplicate (case is ignored); rename or remove one"
-                .formatted(feature.name()));
+            "features: the name '%s' is a duplicate%s; rename or remove one%s"
+                .formatted(
+                    feature.name(),
+                    ignoresCase ? " (case is ignored)" : "",
+                    ignoresCase && feature.category() != null ? ", or set match: exact" : ""));
       }
     }
     validateColumns(features);
@@ -204,10 +218,15 @@ public record Job(
                   .formatted(column));
         }
       }
-      if (category != null && !categories.add(LabelValues.normalizeValue(category))) {
+      if (category != null && !categories.add(feature.match().normalizeText(category))) {
         throw new IllegalArgumentException(
-            "features: the category '%s' of '%s' is a duplicate (case is ignored, and numbers match by value); remove it"
-                .formatted(category, column));
+            "features: the category '%s' of '%s' is a duplicate %s"
+                .formatted(
+                    category,
+                    column,
+                    feature.match() == CategoryMatch.LOOSE
+                        ? "(case is ignored, and numbers match by value); remove it, or set match: exact"
+                        : "(surrounding spaces, the Unicode form of accents and an integer's .0 are ignored); remove it"));
       }
       previousTextColumn = category == null ? null : column;
     }

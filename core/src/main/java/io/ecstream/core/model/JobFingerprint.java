@@ -32,6 +32,9 @@ final class JobFingerprint {
       if (feature.category() != null) {
         appendLine("category", HexFormat.of().formatHex(feature.category().getBytes(UTF_8)));
       }
+      if (feature.match() != CategoryMatch.LOOSE) {
+        appendEnum("match", feature.match());
+      }
     }
     appendDouble("intercept", job.initialIntercept());
     appendEnum("loss", job.loss());

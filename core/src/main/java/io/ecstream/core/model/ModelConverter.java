@@ -29,7 +29,7 @@ final class ModelConverter {
   }
 
   Model convertModel(long version) {
-    FeatureMapping mapping = new FeatureMapping(source.getFeatureNames(), target.getFeatureNames());
+    FeatureMapping mapping = FeatureMapping.matchFeatures(source.features(), target.features());
     double intercept = model.getCoefficients()[source.getFeatureCount()];
     for (int index = 0; index < target.getFeatureCount(); index++) {
       int sourceIndex = mapping.findSourceIndex(index);

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class JobFingerprintTest {
   /** Existing clusters have stored digests of this encoding, so the expected text is final. */
@@ -44,6 +46,33 @@ class JobFingerprintTest {
         .isEqualTo(UUID.nameUUIDFromBytes(expectedEncoding.getBytes(UTF_8)).toString());
   }
 
+  @ParameterizedTest
+  @CsvSource({"LOOSE, ''", "EXACT, 'match=exact\n'"})
+  void encodesTheMatchOfACategoryOnlyIfItIsExact(CategoryMatch match, String matchLine) {
+    String expectedEncoding =
+        """
+        name=613d62
+        offset=0000000000000000
+        scale=3ff0000000000000
+        weight=0000000000000000
+        category=62
+        %sintercept=0000000000000000
+        loss=logistic
+        type=sgd
+        learning_rate=3f2a36e2eb1c432d
+        l1=0000000000000000
+        l2=0000000000000000
+        gradient_clip=4059000000000000
+        max_events=500
+        """
+            .formatted(matchLine);
+
+    assertThat(
+            Job.withDefaults(List.of(Feature.createIndicator("a", "b", match)))
+                .computeFingerprint())
+        .isEqualTo(UUID.nameUUIDFromBytes(expectedEncoding.getBytes(UTF_8)).toString());
+  }
+
   @Test
   void coversEveryComponentOfAJob() {
     assertThat(
@@ -53,6 +82,6 @@ class JobFingerprintTest {
         .as("the record components; add a new one to JobFingerprint as its class comment describes")
         // The names of the input columns affect no result, so they are not in the fingerprint.
         .filteredOn(name -> !name.equals("columns"))
-        .hasSize(15);
+        .hasSize(16);
   }
 }

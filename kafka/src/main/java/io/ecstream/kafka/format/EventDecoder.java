@@ -11,6 +11,7 @@ import io.ecstream.client.Event;
 import io.ecstream.config.JobDescriptions;
 import io.ecstream.config.fields.FieldNames;
 import io.ecstream.config.fields.FieldValues;
+import io.ecstream.config.fields.LabelFeatureCheck;
 import io.ecstream.core.model.InputColumns;
 import io.ecstream.protocol.EventValidator;
 import io.ecstream.protocol.InvalidEventException;
@@ -25,6 +26,7 @@ public final class EventDecoder {
   private final EventFormat format;
   private final FieldNames names;
   private final EventValidator validator;
+  private final LabelFeatureCheck labelFeatureCheck;
   private final Consumer<String> onAbsentFeature;
 
   // A decoder is used for as long as its job is the current one.
@@ -39,6 +41,7 @@ public final class EventDecoder {
     this.format = format;
     this.names = format.names();
     this.validator = new EventValidator(names.getJob());
+    this.labelFeatureCheck = new LabelFeatureCheck(names.getJob());
     this.onAbsentFeature = onAbsentFeature;
     this.scanners = ThreadLocal.withInitial(() -> new FlatObjectScanner(format.names()));
   }
@@ -59,18 +62,23 @@ public final class EventDecoder {
               names.getFeatureEndIndex());
     }
     JsonFields.requireId(fields, names);
+    String stream = fields.stream != null ? fields.stream : decodeKey(key);
+    if (names.getStreamFeatureField() != FieldNames.UNKNOWN) {
+      fields.setText(names.getStreamFeatureField(), stream);
+      fields.presentFields.set(names.getStreamFeatureField());
+    }
     double[] numbers = fields.numbers;
     double[] features = fields.encodeFeatures(names);
     boolean hasRemovedFeature = fields.presentFields.length() > names.getFeatureEndIndex();
     if (!format.allowsLabelsWithoutFeatures() && !hasRemovedFeature) {
-      FieldValues.requireFeatureWithLabel(numbers[LABEL], features);
+      labelFeatureCheck.requireFeature(numbers[LABEL], features);
     }
     if (!format.allowsAbsentFeatures()) {
       checkAbsentFeatures(fields.presentFields);
     }
     Event event =
         new Event(
-            fields.stream != null ? fields.stream : decodeKey(key),
+            stream,
             fields.eventId,
             numbers[LABEL],
             FieldValues.resolveSampleWeight(numbers[SAMPLE_WEIGHT]),

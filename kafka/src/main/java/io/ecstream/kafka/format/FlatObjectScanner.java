@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ecstream.config.fields.FieldNames;
 import io.ecstream.core.model.LabelValues;
+import io.ecstream.protocol.InvalidEventException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -124,13 +125,21 @@ final class FlatObjectScanner {
     return fields.stream != null;
   }
 
-  private static boolean readCategory(JsonCursor cursor, int field, EventFields fields) {
+  private boolean readCategory(JsonCursor cursor, int field, EventFields fields) {
     if (cursor.skipLiteral(NULL)) {
       return true;
     }
+    boolean isString = cursor.peekByte() == '"';
     String text = readText(cursor);
-    fields.setText(field, text);
-    return text != null;
+    if (text == null) {
+      return false;
+    }
+    try {
+      fields.setText(field, isString ? text : names.getFeatureColumn(field).findScalarText(text));
+      return true;
+    } catch (InvalidEventException _) {
+      return false;
+    }
   }
 
   /** Returns a string, or the characters of a number, and else null. */

@@ -93,7 +93,7 @@ final class JsonFields {
     } else if (field == FieldNames.LABEL) {
       fields.numbers[field] = value.convertToLabel(names.findLabelValues(value.name()));
     } else if (names.isCategorical(field)) {
-      fields.setText(field, value.convertToCategory());
+      fields.setText(field, value.convertToCategory(names.getFeatureColumn(field)));
     } else if (field != EVENT_ID) {
       fields.numbers[field] = value.convertToNumber();
     } else if (value.isString()) {

@@ -2,6 +2,7 @@ package io.ecstream.kafka.format;
 
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.NumberInput;
+import io.ecstream.config.fields.FeatureColumn;
 import io.ecstream.config.fields.FieldValues;
 import io.ecstream.core.model.LabelValues;
 import io.ecstream.protocol.InvalidEventException;
@@ -24,12 +25,15 @@ record JsonValue(String name, JsonToken token, String text) {
     return text;
   }
 
-  /** Returns the text of a string, a number or a boolean, and null for a JSON null. */
-  @Nullable String convertToCategory() {
+  /** Returns the text of a string, a number or a boolean in {@code column}, or else null. */
+  @Nullable String convertToCategory(FeatureColumn column) {
     if (!token.isScalarValue()) {
       throw createTypeException("a string, a number, a boolean or null");
     }
-    return token == JsonToken.VALUE_NULL ? null : text;
+    if (token == JsonToken.VALUE_NULL) {
+      return null;
+    }
+    return isString() ? text : column.findScalarText(text);
   }
 
   long convertToIntegerId() {

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.ecstream.client.Event;
 import io.ecstream.client.Result;
+import io.ecstream.config.JobDescriptions;
+import io.ecstream.config.JobFile;
 import io.ecstream.config.fields.FieldNames;
 import io.ecstream.protocol.InvalidEventException;
 import io.ecstream.protocol.v1.JobDescription;
@@ -37,6 +39,35 @@ class RecordFormatTest {
             .toList();
 
     assertThat(hashes.get(0)).isEqualTo(hashes.get(1)).isNotEqualTo(hashes.get(2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", \"nested\": {}"})
+  void matchesANumberWithTheOnlyExactCategoryOfItsValue(String suffix) {
+    EventDecoder decoder =
+        createTextDecoder("features: [{name: zip, match: exact, categories: [01067, 0123, 123]}]");
+    String value = "{\"event_id\": 1, \"zip\": %s" + suffix + "}";
+
+    assertThat(decoder.decodeEvent(null, value.formatted(1067).getBytes(UTF_8)).features())
+        .containsExactly(1, 0, 0);
+    assertThatThrownBy(() -> decoder.decodeEvent(null, value.formatted(123).getBytes(UTF_8)))
+        .hasMessageContainingAll("'zip'", "[0123, 123]", "as a string");
+  }
+
+  @Test
+  void takesTheCategoryOfTheStreamFromTheKey() {
+    EventDecoder decoder = createTextDecoder("features: [{name: stream, categories: [ulm, kiel]}]");
+
+    assertThat(
+            decoder
+                .decodeEvent("kiel".getBytes(UTF_8), "{\"event_id\": 1}".getBytes(UTF_8))
+                .features())
+        .containsExactly(0, 1);
+  }
+
+  private static EventDecoder createTextDecoder(String jobFile) {
+    JobDescription job = JobDescriptions.describeJob(JobFile.parseText(jobFile));
+    return new EventDecoder(new EventFormat(new FieldNames(List.of(job)), false, false), _ -> {});
   }
 
   @Test

@@ -83,8 +83,8 @@ public final class JobCatalog {
         .computeIfAbsent(
             new MappingKey(getFeaturesEpoch(sourceEpoch), getFeaturesEpoch(targetEpoch)),
             key ->
-                new FeatureMapping(
-                    getLearner(key.sourceEpoch()).getJob().getFeatureNames(),
-                    getLearner(key.targetEpoch()).getJob().getFeatureNames()));
+                FeatureMapping.matchFeatures(
+                    getLearner(key.sourceEpoch()).getJob().features(),
+                    getLearner(key.targetEpoch()).getJob().features()));
   }
 }

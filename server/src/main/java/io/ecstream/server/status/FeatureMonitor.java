@@ -1,5 +1,6 @@
 package io.ecstream.server.status;
 
+import io.ecstream.config.fields.UnknownCategoryCounts.Share;
 import io.ecstream.core.model.FeatureMapping;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
@@ -39,6 +40,7 @@ final class FeatureMonitor {
   private final NamedGauges drifts;
   private final NamedGauges clippedRatios;
   private final NamedGauges missingRatios;
+  private final NamedGauges unknownRatios;
   private boolean isSampling;
   private long jobEpoch;
   private long sampleNanos;
@@ -67,6 +69,12 @@ final class FeatureMonitor {
     missingRatios =
         new NamedGauges(
             registry, "ecstream.feature.missing.ratio", "feature", "Share of missing values");
+    unknownRatios =
+        new NamedGauges(
+            registry,
+            "ecstream.feature.unknown.ratio",
+            "feature",
+            "Share of a text column's values that are none of its categories");
     Gauge.builder("ecstream.source.clipped.event.ratio", () -> summary.clippedEventRatio())
         .description("Share of events with a feature beyond gradient_clip")
         .register(registry);
@@ -98,6 +106,7 @@ final class FeatureMonitor {
     drifts.replaceSeries(features, FeatureFigures::getName, FeatureFigures::getDrift);
     clippedRatios.replaceSeries(features, FeatureFigures::getName, FeatureFigures::getClippedRatio);
     missingRatios.replaceSeries(features, FeatureFigures::getName, FeatureFigures::getMissingRatio);
+    unknownRatios.replaceSeries(summary.unknownShares(), Share::column, Share::ratio);
     return features;
   }
 

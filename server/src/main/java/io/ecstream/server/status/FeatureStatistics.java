@@ -1,6 +1,9 @@
 package io.ecstream.server.status;
 
 import com.google.common.collect.Comparators;
+import io.ecstream.config.JobDescriptions;
+import io.ecstream.config.fields.UnknownCategoryCounts;
+import io.ecstream.config.fields.UnknownCategoryCounts.Share;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.server.wire.FeatureFigures;
@@ -24,9 +27,15 @@ final class FeatureStatistics {
   /** Bounds the effect of one outlier on the drift. */
   static final double MAX_MAGNITUDE = 100;
 
-  /** {@code clippedEventRatio} is the share of rows with a feature beyond the gradient clip. */
-  record Summary(List<FeatureFigures> features, double clippedEventRatio) {
-    static final Summary EMPTY = new Summary(List.of(), Double.NaN);
+  /**
+   * The figures of the highest-ranked features.
+   *
+   * @param clippedEventRatio the share of rows with a feature beyond the gradient clip
+   * @param unknownShares of the text columns, the shares of values that are no categories
+   */
+  record Summary(
+      List<FeatureFigures> features, double clippedEventRatio, List<Share> unknownShares) {
+    static final Summary EMPTY = new Summary(List.of(), Double.NaN, List.of());
   }
 
   private final Job job;
@@ -34,6 +43,7 @@ final class FeatureStatistics {
   private final double[] presentCounts;
   private final double[] clippedCounts;
   private final @Nullable UnscaledReference[] references;
+  private final UnknownCategoryCounts unknownCounts;
   private double rowCount;
   private double clippedRowCount;
 
@@ -42,6 +52,7 @@ final class FeatureStatistics {
     sums = new double[job.getFeatureCount()];
     presentCounts = new double[sums.length];
     clippedCounts = new double[sums.length];
+    unknownCounts = new UnknownCategoryCounts(JobDescriptions.describeJob(job));
     references = new UnscaledReference[sums.length];
     for (int column = 0; column < sums.length; column++) {
       Feature feature = job.features().get(column);
@@ -67,6 +78,7 @@ final class FeatureStatistics {
   void addRows(DoubleBuffer rows) {
     int addedRowCount = rows.remaining() / sums.length;
     decayCounts(Math.exp(-addedRowCount / WINDOW_ROW_COUNT));
+    unknownCounts.addRows(rows);
     double gradientClip = job.optimizer().gradientClip();
     for (int row = 0; row < addedRowCount; row++) {
       boolean isRowClipped = false;
@@ -96,7 +108,12 @@ final class FeatureStatistics {
     List<FeatureFigures> features =
         IntStream.range(0, sums.length).mapToObj(this::describeFeature).toList();
     return new Summary(
-        selectHighest(features, MAX_RANKED_FEATURE_COUNT), clippedRowCount / rowCount);
+        selectHighest(features, MAX_RANKED_FEATURE_COUNT),
+        clippedRowCount / rowCount,
+        unknownCounts.listShares().stream()
+            .collect(
+                Comparators.greatest(
+                    MAX_RANKED_FEATURE_COUNT, Comparator.comparingDouble(Share::ratio))));
   }
 
   /** A missing value counts as 0 in the drift, as it does in the model. */
@@ -112,6 +129,7 @@ final class FeatureStatistics {
   private void decayCounts(double factor) {
     rowCount *= factor;
     clippedRowCount *= factor;
+    unknownCounts.decayCounts(factor);
     for (int column = 0; column < sums.length; column++) {
       sums[column] *= factor;
       presentCounts[column] *= factor;

@@ -3,6 +3,8 @@ package io.ecstream.server.status;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.ecstream.config.JobFile;
+import io.ecstream.config.fields.UnknownCategoryCounts.Share;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.server.wire.FeatureFigures;
@@ -97,6 +99,19 @@ class FeatureStatisticsTest {
         .extracting(FeatureFigures::getName)
         .contains("f9000", "f16383")
         .hasSizeLessThanOrEqualTo(3 * FeatureStatistics.MAX_RANKED_FEATURE_COUNT);
+  }
+
+  @Test
+  void followsTheShareOfUnknownCategories() {
+    FeatureStatistics statistics =
+        new FeatureStatistics(JobFile.parseText("features: [{name: carrier, categories: [A]}]"));
+    addValues(statistics, 20_000, _ -> 1);
+    assertThat(statistics.createSummary().unknownShares().getFirst().ratio()).isZero();
+
+    addValues(statistics, 100_000, row -> row % 2 == 0 ? Double.NaN : row % 20 == 1 ? 1 : 0);
+    Share share = statistics.createSummary().unknownShares().getFirst();
+    assertThat(share.column()).isEqualTo("carrier");
+    assertThat(share.ratio()).isBetween(0.899, 0.901);
   }
 
   private static FeatureStatistics createUnscaledStatistics() {
