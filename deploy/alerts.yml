@@ -279,3 +279,10 @@ groups:
         annotations:
           summary: >-
             Almost no event has a value of {{ $labels.feature }}. Check the producers.
+      - alert: EcstreamCategoriesUnknown
+        expr: max by (job, feature) (ecstream_feature_unknown_ratio) > 0.5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            {{ $value | humanizePercentage }} of the values of {{ $labels.feature }} are none of its categories. Add them with `ecstream job update`.

@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.ecstream.core.model.Job;
 import io.ecstream.launcher.ClusterSpec;
 import io.ecstream.launcher.CodeParameters;
 import io.ecstream.launcher.TemporaryCluster;
+import io.ecstream.verify.workload.SyntheticData;
 import io.ecstream.verify.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -94,6 +96,14 @@ class BenchCommandTest {
           .toIterable()
           .containsExactly("controller", "processor", "sink", "source", "total");
     }
+  }
+
+  @Test
+  void limitsRequestsToWhatASourceAcceptsIfAMicroBatchIsLarger() {
+    Job job = Workload.createJob(3).withMaxBatchEvents(10_000);
+
+    assertThat(new LoadOptions().createSpec(SyntheticData.GAUSSIAN, job, 2, 1).requestEvents())
+        .isEqualTo(3800);
   }
 
   @Test

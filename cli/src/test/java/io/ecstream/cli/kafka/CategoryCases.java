@@ -47,6 +47,17 @@ abstract class CategoryCases extends JoinFixture {
   }
 
   @Test
+  void warnsOfUnknownCategories() throws Exception {
+    for (int index = 0; index < 1000; index++) {
+      sendRecord(inputTopic, 0, "kiel", "{'event_id':1,'x':0,'y':5,'gate':'B'}");
+    }
+
+    assertThat(runSuccessfully(listImportArguments("--until-end")).errors())
+        .contains("100% of the last 1,000 values of 'gate' are none of the job's categories");
+    assertThat(exportRemainingResults()).hasSize(1000);
+  }
+
+  @Test
   void joinsALabelWithTheTextOfItsEvent() throws Exception {
     sendRecord(inputTopic, 0, "kiel", "{'event_id':1,'x':null,'y':null,'gate':'A'}");
     sendResult("kiel", 1, 0.25);

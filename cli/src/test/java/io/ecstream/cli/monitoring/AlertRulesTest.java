@@ -104,6 +104,7 @@ class AlertRulesTest {
         new Failure("LabelsShifted", "model_label_shift", "1x70"),
         new Failure("FeatureDrifted", "feature_drift", "-3x70"),
         new Failure("FeatureClipped", "feature_clipped_ratio", "0.1x70"),
+        new Failure("CategoriesUnknown", "feature_unknown_ratio", "0.9x70"),
         new Failure("FeatureMissing", "feature_missing_ratio", "1x70"));
   }
 
