@@ -32,11 +32,15 @@ public final class PeerMonitor {
 
   private final Network network;
   private final Map<String, Inactivity> inactivities = new LinkedHashMap<>();
+  private final Map<String, Long> messageNanosByPeer = new HashMap<>();
   private final Map<String, Long> penaltyEndNanos = new HashMap<>();
   private final Interval scanInterval = Interval.ofNanos(PEER_SCAN_INTERVAL_NANOS);
   private final RunningClock clock = new RunningClock();
   private Predicate<String> isPeer = _ -> true;
   private boolean isPingUrgent;
+
+  /** The running time of the last poll. */
+  private long pollNanos;
 
   public PeerMonitor(Network network) {
     this.network = network;
@@ -57,6 +61,12 @@ public final class PeerMonitor {
   /** Records any message from {@code peerId}. */
   public void recordMessage(String peerId) {
     inactivities.remove(peerId);
+    messageNanosByPeer.put(peerId, pollNanos);
+  }
+
+  /** Returns whether {@code peerId} has sent no message of any kind for {@code durationNanos}. */
+  public boolean isSilentFor(String peerId, long durationNanos) {
+    return pollNanos - messageNanosByPeer.getOrDefault(peerId, 0L) >= durationNanos;
   }
 
   /** Forgets the other peers, and ignores later requests to them, which nothing will answer. */
@@ -64,6 +74,7 @@ public final class PeerMonitor {
     isPeer = peerIds::contains;
     inactivities.keySet().retainAll(peerIds);
     penaltyEndNanos.keySet().retainAll(peerIds);
+    messageNanosByPeer.keySet().retainAll(peerIds);
   }
 
   /** Makes {@code peerId} unavailable until {@code endNanos}, even if it answers pings. */
@@ -98,7 +109,7 @@ public final class PeerMonitor {
   }
 
   public void poll(long nowNanos) {
-    long runningNanos = clock.advanceClock(nowNanos);
+    pollNanos = clock.advanceClock(nowNanos);
     if (!scanInterval.tryRestart(nowNanos)) {
       return;
     }
@@ -106,7 +117,7 @@ public final class PeerMonitor {
         (peerId, inactivity) -> {
           Interval interval =
               isPingUrgent ? inactivity.urgentPingInterval() : inactivity.pingInterval();
-          if (runningNanos - inactivity.startNanos() >= FIRST_PING_DELAY_NANOS
+          if (pollNanos - inactivity.startNanos() >= FIRST_PING_DELAY_NANOS
               && interval.tryRestart(nowNanos)) {
             network.send(peerId, PING);
           }

@@ -1,5 +1,6 @@
 package io.ecstream.server.scoring;
 
+import static io.ecstream.server.runtime.Timeouts.COPY_REPORT_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.GRADIENT_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.HEDGE_CHECK_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.HOLDER_BACKOFF_NANOS;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedCollection;
+import java.util.function.Predicate;
 
 /**
  * Repeats the dispatch of a stalled attempt: at once if its holder or more than r of its processors
@@ -39,6 +41,13 @@ final class HedgeControl {
   private static final int IMMEDIATE_ATTEMPT_COUNT = 2;
 
   private static final int MAX_MIN_WAIT_SHIFT = 5;
+
+  /**
+   * Congestion delays messages, but does not stop them for this long: a holder sends reports
+   * unasked, and a processor that owes a reply is pinged. Two such timeouts fit into the 1 s of a
+   * failover.
+   */
+  private static final long SILENCE_TIMEOUT_NANOS = 2 * COPY_REPORT_INTERVAL_NANOS;
 
   private final PeerMonitor peers;
   private final AttemptSender sender;
@@ -163,6 +172,10 @@ final class HedgeControl {
   private long computeMinWaitNanos(BatchTask task, long nowNanos) {
     long congestionNanos =
         (long) (MIN_WAIT_ROUND_TRIPS * latency.getLatencyNanos(nowNanos)) - maxDelayNanos;
+    // The estimate changes only with completed work, so it can stay high after an outage.
+    if (congestionNanos > SILENCE_TIMEOUT_NANOS && dependsOnSilentPeers(task)) {
+      congestionNanos = SILENCE_TIMEOUT_NANOS;
+    }
     // The first hedge can precede the suspicion of failed processors, and so use them again.
     boolean lacksProcessors =
         countPossibleReplies(task, task.getAttempt(), nowNanos) < dataPieceCount;
@@ -172,6 +185,17 @@ final class HedgeControl {
         congestionNanos,
         shift < 0 ? 0 : maxDelayNanos << shift,
         maxDelayNanos << MAX_MIN_WAIT_SHIFT);
+  }
+
+  /**
+   * Returns whether the holder, or more than r of the attempt's processors, send nothing at all.
+   */
+  private boolean dependsOnSilentPeers(BatchTask task) {
+    Attempt attempt = task.getAttempt();
+    Predicate<String> isResponsive = id -> !peers.isSilentFor(id, SILENCE_TIMEOUT_NANOS);
+    return !isResponsive.test(attempt.holderId)
+        || (task.isModelSent()
+            && countPossibleReplies(task, attempt, isResponsive) < dataPieceCount);
   }
 
   /** Checks the first waiting task of an attempt; the outcome applies to all of them. */
@@ -288,11 +312,16 @@ final class HedgeControl {
   }
 
   private int countPossibleReplies(BatchTask task, Attempt attempt, long nowNanos) {
+    return countPossibleReplies(task, attempt, id -> peers.isAvailable(id, nowNanos));
+  }
+
+  private static int countPossibleReplies(
+      BatchTask task, Attempt attempt, Predicate<String> canReply) {
     int possibleReplyCount = 0;
     for (int index = 0; index < task.replies.getPieceCount(); index++) {
       if (task.replies.findReply(index) != null
           || !attempt.hasManifests()
-          || peers.isAvailable(attempt.processorIds.get(index), nowNanos)) {
+          || canReply.test(attempt.processorIds.get(index))) {
         possibleReplyCount++;
       }
     }
