@@ -36,6 +36,7 @@ public final class ClusterConfigFile {
           "id",
           "role",
           "group",
+          "zone",
           "address",
           "api_address",
           // Files of 0.3.0 and earlier have it. It is ignored.
@@ -223,7 +224,8 @@ public final class ClusterConfigFile {
         parseOptionalAddress(node, "http_address"),
         parsePath.apply(node.getRequired("data_directory")),
         node.getOptional("group").map(YamlValue::asInt).orElse(null),
-        node.getOptional("listen_host").map(YamlValue::asText).orElse(null));
+        node.getOptional("listen_host").map(YamlValue::asText).orElse(null),
+        node.getOptional("zone").map(YamlValue::asText).orElse(null));
   }
 
   private static @Nullable String parseOptionalAddress(YamlMapping node, String key) {
@@ -267,6 +269,7 @@ public final class ClusterConfigFile {
     entry.put("id", node.id());
     entry.put("role", EnumNames.format(node.role()));
     entry.put("group", node.group());
+    entry.put("zone", node.zone());
     entry.put("address", node.address());
     entry.put("api_address", node.apiAddress());
     entry.put("http_address", node.httpAddress());

@@ -35,6 +35,11 @@ public final class ClusterConfigValidator {
     validateGroups(config);
     validateSubscriptions(config);
     validateBacklog(config);
+    ZoneRules.findError(config)
+        .ifPresent(
+            error -> {
+              throw new ConfigException(error);
+            });
   }
 
   /** Throws {@link ConfigException} unless the k+r code is supported. */
@@ -72,6 +77,9 @@ public final class ClusterConfigValidator {
           !RESERVED_IDS.contains(id), "node id '%s' is reserved for a certificate file", id);
       requireCondition(ids.add(id), "node id '%s' is used twice", id);
       validateHosts(node, config.tlsDirectory() != null);
+      if (node.zone() != null) {
+        validateId("node " + id + ": zone", node.zone());
+      }
       for (String address : node.getAddresses()) {
         requireCondition(
             addresses.add(HostPort.parse(address)), "node %s: %s is used twice", id, address);

@@ -28,6 +28,7 @@ public final class Members {
         .setAddress(node.address())
         .setApiAddress(Objects.toString(node.apiAddress(), ""))
         .setHttpAddress(Objects.toString(node.httpAddress(), ""))
+        .setZone(Objects.toString(node.zone(), ""))
         .setState(Member.State.STATE_ACTIVE)
         .build();
   }
@@ -41,7 +42,18 @@ public final class Members {
         member.getApiAddress().isEmpty() ? null : member.getApiAddress(),
         member.getHttpAddress().isEmpty() ? null : member.getHttpAddress(),
         Path.of(member.getId()),
-        null);
+        null,
+        null,
+        member.getZone().isEmpty() ? null : member.getZone());
+  }
+
+  public static String getHost(Member member) {
+    return HostPort.parse(member.getAddress()).host();
+  }
+
+  /** See {@link NodeConfig#getZoneOrHost}. */
+  public static String getZoneOrHost(Member member) {
+    return member.getZone().isEmpty() ? getHost(member) : member.getZone();
   }
 
   public static NodeRole getRole(Member member) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param httpAddress metrics and health
  * @param group the group of a processor
  * @param listenHost the host on which every port is bound, or null for the host of its address
+ * @param zone the declared zone, or null in a cluster without zones
  */
 public record NodeConfig(
     String id,
@@ -23,9 +24,10 @@ public record NodeConfig(
     @Nullable String httpAddress,
     Path dataDirectory,
     @Nullable Integer group,
-    @Nullable String listenHost) {
+    @Nullable String listenHost,
+    @Nullable String zone) {
 
-  /** Creates a node that listens on its advertised addresses. */
+  /** Creates a node that has no zone, and listens on its advertised addresses. */
   public NodeConfig(
       String id,
       NodeRole role,
@@ -34,7 +36,19 @@ public record NodeConfig(
       @Nullable String httpAddress,
       Path dataDirectory,
       @Nullable Integer group) {
-    this(id, role, address, apiAddress, httpAddress, dataDirectory, group, null);
+    this(id, role, address, apiAddress, httpAddress, dataDirectory, group, null, null);
+  }
+
+  public NodeConfig withZone(@Nullable String newZone) {
+    return new NodeConfig(
+        id, role, address, apiAddress, httpAddress, dataDirectory, group, listenHost, newZone);
+  }
+
+  /**
+   * Returns the name that nodes share if they may fail together. Without zones, each host is one.
+   */
+  public String getZoneOrHost() {
+    return zone == null ? getHost() : zone;
   }
 
   /** Returns the address to bind for {@code advertisedAddress}, one of {@link #getAddresses}. */

@@ -7,6 +7,7 @@ import io.ecstream.config.ConfigException;
 import io.ecstream.config.Members;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
+import io.ecstream.config.ZoneRules;
 import io.ecstream.config.certificates.CertificateGenerator;
 import io.ecstream.launcher.PendingResize.Steps;
 import io.ecstream.launcher.process.ExclusiveFileLock;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -102,8 +104,13 @@ public final class ClusterResizer {
     try (LoopbackPlacement placement = new LoopbackPlacement(directory.getConfigFile())) {
       resizedConfig = memberResizer == null ? config : memberResizer.addNodes(placement);
       if (processorCount != null) {
-        resizedConfig = resizeProcessors(resizedConfig, processorCount, placement);
+        resizedConfig =
+            resizeProcessors(
+                resizedConfig,
+                processorCount,
+                ZonePlacement.extendCluster(placement, resizedConfig, request, List.of()));
       }
+      validateZones(resizedConfig, remainder.removedIds());
       addedIds =
           resizedConfig.nodes().stream()
               .filter(
@@ -187,7 +194,7 @@ public final class ClusterResizer {
 
   /** Removes the groups with the highest numbers, or appends groups. */
   private ClusterConfig resizeProcessors(
-      ClusterConfig config, int processorCount, LoopbackPlacement placement) {
+      ClusterConfig config, int processorCount, NodePlacement placement) {
     List<NodeConfig> processors =
         config.getNodes(NodeRole.PROCESSOR).stream()
             .sorted(Comparator.comparingInt(ClusterResizer::getGroup))
@@ -208,6 +215,17 @@ public final class ClusterResizer {
       JvmOptions.requireMemory(resizedConfig.nodes());
     }
     return resizedConfig;
+  }
+
+  /** Checks the nodes that remain at the end, while the file still has {@code removedIds}. */
+  private static void validateZones(ClusterConfig config, List<String> removedIds) {
+    Optional<String> error =
+        ZoneRules.findError(
+            config.withNodes(
+                config.nodes().stream().filter(node -> !removedIds.contains(node.id())).toList()));
+    if (error.isPresent()) {
+      throw new ConfigException("after this change, " + error.get());
+    }
   }
 
   /** Makes the last checks that can refuse the request, and then its first change. */

@@ -1,8 +1,12 @@
 package io.ecstream.launcher;
 
 import io.ecstream.config.ClusterConfigValidator;
+import io.ecstream.config.ConfigException;
+import io.ecstream.config.ZoneRules;
 import io.ecstream.core.model.Job;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The choices from which a cluster's configuration is generated.
@@ -11,6 +15,7 @@ import java.util.List;
  * @param sinkCount an even number
  * @param settings overrides of the default settings, each {@code KEY=VALUE}
  * @param usesTls whether to generate certificates and require mutual TLS
+ * @param zoneCount the zones over which a local cluster is spread, or 0 for none
  */
 public record ClusterSpec(
     Job job,
@@ -19,12 +24,37 @@ public record ClusterSpec(
     int sourceCount,
     int sinkCount,
     List<String> settings,
-    boolean usesTls) {
+    boolean usesTls,
+    int zoneCount) {
+
+  private static final int MAX_ZONE_COUNT = 100;
 
   public ClusterSpec {
     settings = List.copyOf(settings);
     code.validateProcessorCount(processorCount);
     ClusterConfigValidator.validateMemberCounts(sourceCount, sinkCount);
+  }
+
+  /** Creates a specification without zones. */
+  public ClusterSpec(
+      Job job,
+      int processorCount,
+      CodeParameters code,
+      int sourceCount,
+      int sinkCount,
+      List<String> settings,
+      boolean usesTls) {
+    this(job, processorCount, code, sourceCount, sinkCount, settings, usesTls, 0);
+  }
+
+  /** Returns the {@code zoneCount} for the option {@code --zones}, which is null if absent. */
+  public static int parseZoneCount(@Nullable Integer option) {
+    if (option != null && (option < ZoneRules.MIN_ZONE_COUNT || option > MAX_ZONE_COUNT)) {
+      throw new ConfigException(
+          "--zones is %d; expected %d to %d, since fewer do not survive the loss of one"
+              .formatted(option, ZoneRules.MIN_ZONE_COUNT, MAX_ZONE_COUNT));
+    }
+    return Objects.requireNonNullElse(option, 0);
   }
 
   /** Creates a specification with one pair of sinks. */

@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -28,7 +29,18 @@ public final class ConfigGenerator {
   /** Writes a configuration whose nodes all listen on free loopback ports. */
   static void writeLoopbackConfig(ClusterDirectory directory, ClusterSpec spec) throws IOException {
     try (LoopbackPlacement placement = new LoopbackPlacement(directory.getConfigFile())) {
-      writeConfig(directory, spec, placement, null);
+      writeConfig(
+          directory,
+          spec,
+          spec.zoneCount() == 0
+              ? placement
+              : new ZonePlacement(
+                  placement,
+                  ZonePlacement.listLoopbackLocations(spec.zoneCount()),
+                  Map.of(),
+                  spec.code(),
+                  spec.processorCount()),
+          null);
     }
   }
 
@@ -91,7 +103,8 @@ public final class ConfigGenerator {
   static NodeConfig createNode(
       NodeRole role, int index, @Nullable Integer group, NodePlacement placement, Path dataRoot) {
     String id = formatNodeId(role, index);
-    String host = placement.assignHost(role, index);
+    Location location = placement.assignLocation(role, index, group);
+    String host = location.host();
     Supplier<String> addresses = () -> new HostPort(host, placement.allocatePort(host)).toString();
     String address = addresses.get();
     // A controller leaves this port unused, which keeps the documented numbering of a host's ports.
@@ -104,7 +117,8 @@ public final class ConfigGenerator {
         addresses.get(),
         dataRoot.resolve(id),
         group,
-        placement.getListenHost());
+        placement.getListenHost(),
+        location.zone());
   }
 
   private static int getNodeCount(ClusterSpec spec, NodeRole role) {

@@ -6,11 +6,13 @@ import io.ecstream.config.EnumNames;
 import io.ecstream.config.HostPort;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
+import io.ecstream.config.ZoneRules;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -90,7 +92,11 @@ public final class HostPlacement implements NodePlacement {
   }
 
   @Override
-  public String assignHost(NodeRole role, int index) {
+  public Location assignLocation(NodeRole role, int index, @Nullable Integer group) {
+    return new Location(assignHost(role, index), null);
+  }
+
+  private String assignHost(NodeRole role, int index) {
     List<String> hosts = roleHosts.getOrDefault(role, List.of());
     if (!hosts.isEmpty()) {
       return hosts.get(index % hosts.size());
@@ -109,7 +115,18 @@ public final class HostPlacement implements NodePlacement {
         HostPort.stripBrackets(host), firstPort, (previousPort, _) -> previousPort + 1);
   }
 
-  /** Describes each way in which the loss of one host of {@code config} exceeds a guarantee. */
+  /** Describes what a cluster on several hosts does not survive if it has no zones. */
+  public static Optional<String> findZoneRisk(ClusterConfig config) {
+    return ZoneRules.declaresZones(config.nodes())
+            || ZoneRules.listZones(config.nodes()).size() == 1
+        ? Optional.empty()
+        : Optional.of(
+            "the nodes have no zones, so the loss of several hosts at once, such as a rack or an availability zone, can stop the cluster or lose acknowledged events; see docs/reference/zones.md");
+  }
+
+  /**
+   * Describes each way in which the loss of a host or a zone of {@code config} exceeds a guarantee.
+   */
   public static List<String> findRisks(ClusterConfig config) {
     Set<String> risks = new LinkedHashSet<>();
     addSharedHostRisks(config.getNodes(NodeRole.CONTROLLER), 1, "controllers", risks);
@@ -127,6 +144,7 @@ public final class HostPlacement implements NodePlacement {
           "a host has more than r=%d processors of one group, so its loss delays output"
               .formatted(config.parityPieceCount()));
     }
+    findZoneRisk(config).ifPresent(risks::add);
     return List.copyOf(risks);
   }
 

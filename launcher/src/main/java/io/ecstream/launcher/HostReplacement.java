@@ -20,14 +20,22 @@ import org.jspecify.annotations.Nullable;
  */
 public record HostReplacement(ClusterConfig config, String newHost) {
 
-  /** Rewrites {@code cluster.yaml} and the moved nodes' certificates. Starts and stops no node. */
-  public static HostReplacement replaceHost(Path directory, String oldHost, String newHost) {
+  /**
+   * Rewrites {@code cluster.yaml} and the moved nodes' certificates. Starts and stops no node. The
+   * nodes keep their zone if {@code newZone} is null.
+   */
+  public static HostReplacement replaceHost(
+      Path directory, String oldHost, String newHost, @Nullable String newZone) {
     LocalCluster cluster = LocalCluster.open(directory).selectHost(oldHost);
     ClusterConfig oldConfig = cluster.getConfig();
     validateNewHost(oldConfig, newHost);
     List<NodeConfig> nodes =
         oldConfig.nodes().stream()
-            .map(node -> node.getHost().equals(oldHost) ? moveNode(node, oldHost, newHost) : node)
+            .map(
+                node ->
+                    node.getHost().equals(oldHost)
+                        ? moveNode(node, oldHost, newHost, newZone)
+                        : node)
             .toList();
     HostReplacement replacement = new HostReplacement(oldConfig.withNodes(nodes), newHost);
     ClusterConfigValidator.validate(replacement.config());
@@ -86,7 +94,8 @@ public record HostReplacement(ClusterConfig config, String newHost) {
     HostPlacement.requireProtectedHost(config, newHost);
   }
 
-  private static NodeConfig moveNode(NodeConfig node, String oldHost, String newHost) {
+  private static NodeConfig moveNode(
+      NodeConfig node, String oldHost, String newHost, @Nullable String newZone) {
     UnaryOperator<String> moveAddress =
         address -> {
           HostPort parsed = HostPort.parse(address);
@@ -102,7 +111,8 @@ public record HostReplacement(ClusterConfig config, String newHost) {
         mapAddress(node.httpAddress(), moveAddress),
         node.dataDirectory(),
         node.group(),
-        HostPlacement.findPortableListenHost(node));
+        HostPlacement.findPortableListenHost(node),
+        newZone == null ? node.zone() : newZone);
   }
 
   private static @Nullable String mapAddress(

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Places every node on free loopback ports that stay free while the node is down.
@@ -60,8 +61,8 @@ final class LoopbackPlacement implements NodePlacement, AutoCloseable {
   }
 
   @Override
-  public String assignHost(NodeRole role, int index) {
-    return HOST;
+  public Location assignLocation(NodeRole role, int index, @Nullable Integer group) {
+    return new Location(HOST, null);
   }
 
   @Override

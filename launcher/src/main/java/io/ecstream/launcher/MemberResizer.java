@@ -83,15 +83,20 @@ final class MemberResizer {
       return config;
     }
     if (isLocal) {
-      ClusterConfig extended = plan.addNodes(localPlacement);
+      ClusterConfig extended = addPlannedNodes(localPlacement);
       JvmOptions.requireMemory(extended.nodes());
       return extended;
     }
     ClusterConfig extended =
-        plan.addNodes(
+        addPlannedNodes(
             HostPlacement.extendCluster(config, request.roleHosts(), request.firstPort()));
     HostPlacement.findRisks(extended).forEach(risk -> progress.accept("warning: " + risk));
     return extended;
+  }
+
+  private ClusterConfig addPlannedNodes(NodePlacement placement) {
+    return plan.addNodes(
+        ZonePlacement.extendCluster(placement, config, request, plan.getRemovedIds()));
   }
 
   /** {@code writtenConfig} is the content of the file, with the members of {@link #addNodes}. */

@@ -5,8 +5,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Assigns hosts and ports to the nodes of a generated configuration. */
 public interface NodePlacement {
-  /** Returns the host of the node that has {@code index} among the nodes of {@code role}. */
-  String assignHost(NodeRole role, int index);
+  /**
+   * Places the node that has {@code index} among those of {@code role}, and is in {@code group}.
+   */
+  Location assignLocation(NodeRole role, int index, @Nullable Integer group);
 
   /** Returns a port of {@code host} that no earlier call has returned. */
   int allocatePort(String host);

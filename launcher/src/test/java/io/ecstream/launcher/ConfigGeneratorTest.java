@@ -91,7 +91,7 @@ class ConfigGeneratorTest {
 
     ClusterConfig config = writeHostConfig(hosts, Map.of(NodeRole.SINK, List.of("k0", "k1")));
 
-    assertThat(HostPlacement.findRisks(config)).isEmpty();
+    assertThat(HostPlacement.findRisks(config)).singleElement().asString().contains("no zones");
     assertThat(config.getNodes(NodeRole.SINK))
         .extracting(NodeConfig::address)
         .containsExactly("k0:9000", "k1:9000");
@@ -109,7 +109,8 @@ class ConfigGeneratorTest {
     assertThat(HostPlacement.findRisks(config))
         .satisfiesExactly(
             risk -> assertThat(risk).contains("h0 has 2 controllers"),
-            risk -> assertThat(risk).contains("more than r=2 processors"));
+            risk -> assertThat(risk).contains("more than r=2 processors"),
+            risk -> assertThat(risk).contains("no zones", "lose acknowledged events"));
   }
 
   @Test
@@ -125,7 +126,7 @@ class ConfigGeneratorTest {
         .hasSize(4)
         .allSatisfy(
             pair -> assertThat(pair).extracting(NodeConfig::getHost).doesNotHaveDuplicates());
-    assertThat(HostPlacement.findRisks(config)).isEmpty();
+    assertThat(HostPlacement.findRisks(config)).singleElement().asString().contains("no zones");
   }
 
   @Test

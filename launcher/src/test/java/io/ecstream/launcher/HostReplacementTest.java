@@ -35,7 +35,7 @@ class HostReplacementTest {
   void movesTheAddressesAndCertificatesOfOneHost() throws Exception {
     ClusterConfig oldConfig = writeHostConfig();
 
-    HostReplacement.replaceHost(directory, "in0", "new");
+    HostReplacement.replaceHost(directory, "in0", "new", null);
 
     ClusterConfig config = LocalCluster.open(directory).getConfig();
     assertThat(config.getNode("source-0").getAddresses())
@@ -58,7 +58,7 @@ class HostReplacementTest {
     writeHostConfig();
 
     List<NodeConfig> nodes =
-        HostReplacement.replaceHost(directory, oldHost, "new").getNodesToRestart();
+        HostReplacement.replaceHost(directory, oldHost, "new", null).getNodesToRestart();
 
     assertThat(String.join(" ", nodes.stream().map(NodeConfig::id).toList()))
         .isEqualTo(expectedIds);
@@ -78,7 +78,7 @@ class HostReplacementTest {
     Path hostFile = Files.createDirectories(directory.resolve("host/etc")).resolve("cluster.yaml");
     ClusterConfig expected = ClusterConfigFile.read(Files.copy(file, hostFile));
 
-    HostReplacement.replaceHost(directory, "in0", "new");
+    HostReplacement.replaceHost(directory, "in0", "new", null);
 
     ClusterConfig actual =
         ClusterConfigFile.read(Files.copy(file, hostFile, StandardCopyOption.REPLACE_EXISTING));
@@ -104,11 +104,11 @@ class HostReplacementTest {
     writeHostConfig();
     Path file = directory.resolve("cluster.yaml");
     String text = Files.readString(file);
-    HostReplacement.replaceHost(directory, "in0", "new");
+    HostReplacement.replaceHost(directory, "in0", "new", null);
     Files.writeString(file, text);
     Files.delete(directory.resolve("tls/ca.key"));
 
-    HostReplacement.replaceHost(directory, "in0", "new");
+    HostReplacement.replaceHost(directory, "in0", "new", null);
 
     assertThat(ClusterConfigFile.read(file).getNode("source-0").getHost()).isEqualTo("new");
     assertThat(readCertificateHosts("source-0")).containsExactly("new");
@@ -132,7 +132,7 @@ class HostReplacementTest {
   }
 
   private void assertRefusal(String oldHost, String newHost, String expectedText) {
-    assertThatThrownBy(() -> HostReplacement.replaceHost(directory, oldHost, newHost))
+    assertThatThrownBy(() -> HostReplacement.replaceHost(directory, oldHost, newHost, null))
         .hasMessageContaining(expectedText);
   }
 

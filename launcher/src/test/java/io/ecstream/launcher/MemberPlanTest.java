@@ -58,7 +58,8 @@ class MemberPlanTest {
                 "a:7414",
                 Path.of("/srv/data/source-4"),
                 null,
-                "0.0.0.0"));
+                "0.0.0.0",
+                null));
     assertThat(extended.getSinkPairs().getLast())
         .extracting(NodeConfig::address)
         .containsExactly("d:9000", "e:9000");
@@ -99,6 +100,8 @@ class MemberPlanTest {
 
   private MemberPlan createPlan(Map<NodeRole, Integer> nodeCounts, String... removedIds) {
     return new MemberPlan(
-        config, log.build(), new ResizeRequest(nodeCounts, List.of(removedIds), Map.of(), 7400));
+        config,
+        log.build(),
+        new ResizeRequest(nodeCounts, List.of(removedIds), Map.of(), 7400, List.of()));
   }
 }

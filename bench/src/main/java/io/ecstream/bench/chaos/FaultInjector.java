@@ -53,6 +53,8 @@ final class FaultInjector {
               List.of(context.chooseNode(NodeRole.SOURCE), context.chooseNode(NodeRole.SINK)),
               isKill);
       case ROLLING_RESTART -> processes.restartInTurn();
+      case PAUSE_ZONE -> new ZoneFaults(context, processes).pauseZone();
+      case DESTROY_ZONE -> new ZoneFaults(context, processes).destroyZone();
       case KILL_CLUSTER ->
           processes.failTemporarily(
               context.getConfig().nodes().stream().map(NodeConfig::id).toList(), isKill);

@@ -24,6 +24,10 @@ public enum FaultKind {
   SOURCE_AND_SINK(PauseLimit.FAILOVER),
   /** Every node in turn, and R processors of every group at a time. */
   ROLLING_RESTART(PauseLimit.FAILOVER),
+  /** Every node of one zone. To the other zones, this resembles a partition. */
+  PAUSE_ZONE(PauseLimit.FAILOVER),
+  /** Every node of one zone is killed, and returns with an empty data directory. */
+  DESTROY_ZONE(PauseLimit.FAILOVER),
   /** SIGKILL to every process at once. Unlike a power loss, it keeps unsynced writes. */
   KILL_CLUSTER(PauseLimit.UNLIMITED),
   /** A node restarts with an empty data directory. */
@@ -54,6 +58,10 @@ public enum FaultKind {
 
   FaultKind(PauseLimit pauseLimit) {
     this.pauseLimit = pauseLimit;
+  }
+
+  public boolean needsZones() {
+    return this == PAUSE_ZONE || this == DESTROY_ZONE;
   }
 
   PauseLimit getPauseLimit() {

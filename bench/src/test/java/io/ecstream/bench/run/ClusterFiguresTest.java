@@ -21,7 +21,6 @@ class ClusterFiguresTest {
           "127.0.0.1:2",
           "127.0.0.1:3",
           Path.of("/data"),
-          null,
           null);
 
   private final BenchReport report = new BenchReport(new Timeline(0), List.of());

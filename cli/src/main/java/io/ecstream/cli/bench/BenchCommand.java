@@ -45,7 +45,8 @@ import picocli.CommandLine.Spec;
     })
 public final class BenchCommand implements Callable<Integer> {
   private static final List<String> CLUSTER_OPTIONS =
-      List.of("--processors", "--code", "--set", "--tls", "--directory", "--disk-roofline");
+      List.of(
+          "--processors", "--code", "--zones", "--set", "--tls", "--directory", "--disk-roofline");
   private static final List<String> CHECKER_OPTIONS =
       List.of(
           "--generators",

@@ -12,7 +12,6 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -43,7 +42,8 @@ public final class ChaosCommand implements Callable<Integer> {
       paramLabel = "KIND",
       split = ",",
       completionCandidates = FaultNames.class,
-      description = "Some of: ${COMPLETION-CANDIDATES}. Default: all.")
+      description =
+          "Some of: ${COMPLETION-CANDIDATES}. Default: all; those of zones only with --zones.")
   private @Nullable List<FaultKind> faults;
 
   @Option(names = "--rate", paramLabel = "N", description = "Steady events/s. Default: 20000.")
@@ -77,7 +77,7 @@ public final class ChaosCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     ChaosSpec chaos =
         new ChaosSpec(
-            Objects.requireNonNullElse(faults, List.of(FaultKind.values())),
+            selectFaults(),
             LoadOptions.toDuration(durationSeconds),
             eventsPerSecond,
             labelShare,
@@ -102,6 +102,19 @@ public final class ChaosCommand implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  private List<FaultKind> selectFaults() {
+    boolean hasZones = clusterOptions.zoneCount != null;
+    if (faults == null) {
+      return Arrays.stream(FaultKind.values())
+          .filter(kind -> hasZones || !kind.needsZones())
+          .toList();
+    }
+    if (!hasZones && faults.stream().anyMatch(FaultKind::needsZones)) {
+      throw new IllegalArgumentException("the faults pause_zone and destroy_zone need --zones");
+    }
+    return faults;
   }
 
   private void printTable(ChaosReport report) {

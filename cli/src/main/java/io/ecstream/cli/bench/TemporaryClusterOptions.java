@@ -34,6 +34,12 @@ final class TemporaryClusterOptions {
       description = "The number of sinks, an even one. Default: 2.")
   int sinkCount = 2;
 
+  @Option(
+      names = "--zones",
+      paramLabel = "N",
+      description = "Spread the nodes over N zones, at least 3.")
+  @Nullable Integer zoneCount;
+
   @Option(names = "--features", paramLabel = "N", description = "Features per event. Default: 40.")
   int featureCount = 40;
 
@@ -71,6 +77,7 @@ final class TemporaryClusterOptions {
         sourceCount,
         sinkCount,
         settings,
-        usesTls);
+        usesTls,
+        ClusterSpec.parseZoneCount(zoneCount));
   }
 }

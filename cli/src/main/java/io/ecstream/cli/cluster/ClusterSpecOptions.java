@@ -22,7 +22,7 @@ final class ClusterSpecOptions {
   @Option(
       names = "--processors",
       paramLabel = "N",
-      description = "The number of processors, a multiple of K+R. Default: one group.")
+      description = "The number of processors, a multiple of K+R. Default: one group per zone.")
   private @Nullable Integer processorCount;
 
   @Option(
@@ -48,7 +48,8 @@ final class ClusterSpecOptions {
               + " Repeatable.")
   List<String> settings = new ArrayList<>();
 
-  ClusterSpec createSpec(boolean usesTls) {
+  /** {@code zoneCount} is 0 for a cluster without zones. */
+  ClusterSpec createSpec(boolean usesTls, int zoneCount) {
     if (jobFile == null) {
       throw new ConfigException(
           "a new cluster needs --job FILE; 'ecstream job init EVENTS.csv > job.yaml' writes one");
@@ -56,12 +57,14 @@ final class ClusterSpecOptions {
     CodeParameters effectiveCode = Objects.requireNonNullElse(code, CodeParameters.DEFAULT);
     return new ClusterSpec(
         JobFile.read(jobFile),
-        Objects.requireNonNullElse(processorCount, effectiveCode.getGroupSize()),
+        Objects.requireNonNullElse(
+            processorCount, Math.max(1, zoneCount) * effectiveCode.getGroupSize()),
         effectiveCode,
         Objects.requireNonNullElse(sourceCount, ClusterConfigValidator.MIN_SOURCE_COUNT),
         Objects.requireNonNullElse(sinkCount, ClusterConfigValidator.SINK_PAIR_SIZE),
         settings,
-        usesTls);
+        usesTls,
+        zoneCount);
   }
 
   /** Throws {@link ConfigException} if an option other than {@code --set} contradicts config. */
@@ -93,8 +96,7 @@ final class ClusterSpecOptions {
         "or use a new directory");
   }
 
-  private static <T> void requireEqual(
-      String option, @Nullable T given, T configured, String remedy) {
+  static <T> void requireEqual(String option, @Nullable T given, T configured, String remedy) {
     if (given != null && !given.equals(configured)) {
       throw new ConfigException(
           "%s is %s, but this cluster has %s; omit the option, %s"

@@ -1,10 +1,15 @@
 package io.ecstream.cli.cluster;
 
+import com.google.common.collect.Maps;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.launcher.ClusterDirectory;
+import io.ecstream.launcher.ClusterSpec;
 import io.ecstream.launcher.ConfigGenerator;
 import io.ecstream.launcher.HostPlacement;
+import io.ecstream.launcher.Location;
+import io.ecstream.launcher.NodePlacement;
+import io.ecstream.launcher.ZonePlacement;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -25,7 +30,8 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     description = {
       "Write the configuration and certificates of a cluster on several hosts.",
-      "Host lists are comma-separated names or IP addresses. Nodes are placed in round-robin order."
+      "Host lists are comma-separated names or IP addresses. Nodes are placed in round-robin order.",
+      "With three or more --zone options, the cluster survives the loss of any one zone, or is refused. The zones' hosts are then the default of --hosts."
     })
 final class InitCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
@@ -34,6 +40,7 @@ final class InitCommand implements Callable<Integer> {
   private Path path;
 
   @Mixin private ClusterSpecOptions specOptions;
+  @Mixin private ZoneOptions zoneOptions;
 
   @Option(
       names = "--hosts",
@@ -103,12 +110,21 @@ final class InitCommand implements Callable<Integer> {
             NodeRole.SOURCE, sourceHosts,
             NodeRole.SINK, sinkHosts,
             NodeRole.PROCESSOR, processorHosts);
-    ClusterConfig config =
-        ConfigGenerator.writeConfig(
-            directory,
-            specOptions.createSpec(!disablesTls),
-            new HostPlacement(sharedHosts, roleHosts, firstPort, listenHost),
-            dataRoot);
+    List<Location> locations = zoneOptions.parseLocations();
+    ClusterSpec clusterSpec =
+        specOptions.createSpec(
+            !disablesTls, (int) locations.stream().map(Location::zone).distinct().count());
+    NodePlacement placement = new HostPlacement(sharedHosts, roleHosts, firstPort, listenHost);
+    if (!locations.isEmpty()) {
+      placement =
+          new ZonePlacement(
+              placement,
+              locations,
+              Maps.transformValues(roleHosts, hosts -> hosts.isEmpty() ? sharedHosts : hosts),
+              clusterSpec.code(),
+              clusterSpec.processorCount());
+    }
+    ClusterConfig config = ConfigGenerator.writeConfig(directory, clusterSpec, placement, dataRoot);
     PrintWriter errors = spec.commandLine().getErr();
     HostPlacement.findRisks(config).forEach(risk -> errors.println("warning: " + risk));
     errors.printf(

@@ -4,14 +4,17 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.ecstream.config.Members;
 import io.ecstream.config.NodeConfig;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The members' part of {@code cluster status}, as the sink with the longest order knows them. */
 final class MemberStatus {
   private final Map<String, String> statesById = new LinkedHashMap<>();
+  private final Map<String, String> zonesById = new HashMap<>();
 
   MemberStatus(List<JsonNode> sinkStatuses) {
     sinkStatuses.stream()
@@ -35,9 +38,19 @@ final class MemberStatus {
     return statesById.keySet().stream().filter(id -> !listedIds.contains(id)).toList();
   }
 
+  /** Returns the members among {@code nodes} whose zone, or lack of one, differs in the log. */
+  List<String> listIdsWithOtherZone(List<NodeConfig> nodes) {
+    return nodes.stream()
+        .filter(node -> statesById.containsKey(node.id()))
+        .filter(node -> !Objects.toString(node.zone(), "").equals(zonesById.get(node.id())))
+        .map(NodeConfig::id)
+        .toList();
+  }
+
   private void recordNode(JsonNode node) {
     if (node.path("membership").isTextual()) {
       statesById.put(node.path("id").asText(), node.path("membership").asText());
+      zonesById.put(node.path("id").asText(), node.path("zone").asText(""));
     }
   }
 }

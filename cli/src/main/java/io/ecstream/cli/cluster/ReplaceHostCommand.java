@@ -8,8 +8,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -34,11 +36,17 @@ final class ReplaceHostCommand implements Callable<Integer> {
   @Parameters(index = "2", paramLabel = "NEW_HOST", description = "A host that has no nodes yet.")
   private String newHost;
 
+  @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description = "The zone of NEW_HOST. Default: that of OLD_HOST.")
+  private @Nullable String newZone;
+
   @Override
   public Integer call() {
     HostReplacement replacement =
         HostReplacement.replaceHost(
-            directory, HostPort.stripBrackets(oldHost), HostPort.stripBrackets(newHost));
+            directory, HostPort.stripBrackets(oldHost), HostPort.stripBrackets(newHost), newZone);
     PrintWriter errors = spec.commandLine().getErr();
     errors.printf("Moved to %s: %s. Next:%n", newHost, formatIds(replacement.getMovedNodes()));
     errors.println("- Copy cluster.yaml to every host.");

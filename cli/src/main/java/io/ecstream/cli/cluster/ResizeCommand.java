@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -57,6 +58,8 @@ final class ResizeCommand implements Callable<Integer> {
       description = "On several hosts: those of the added sinks.")
   private List<String> sinkHosts = new ArrayList<>();
 
+  @Mixin private ZoneOptions zoneOptions;
+
   @Option(
       names = "--first-port",
       paramLabel = "PORT",
@@ -96,7 +99,8 @@ final class ResizeCommand implements Callable<Integer> {
                 nodeCounts,
                 removedIds,
                 Map.of(NodeRole.SOURCE, sourceHosts, NodeRole.SINK, sinkHosts),
-                firstPort),
+                firstPort,
+                zoneOptions.parseLocations()),
             errors::println);
     ClusterConfig config = LocalCluster.open(directory).getConfig();
     errors.printf(

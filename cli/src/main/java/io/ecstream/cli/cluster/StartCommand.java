@@ -4,15 +4,19 @@ import io.ecstream.client.AdminClient;
 import io.ecstream.config.ConfigException;
 import io.ecstream.config.JobFile;
 import io.ecstream.config.NodeConfig;
+import io.ecstream.config.ZoneRules;
 import io.ecstream.launcher.AotCacheCreator;
 import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.launcher.ClusterDirectory;
 import io.ecstream.launcher.ClusterSpec;
+import io.ecstream.launcher.HostPlacement;
 import io.ecstream.launcher.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -35,6 +39,13 @@ final class StartCommand implements Callable<Integer> {
   @Option(names = "--tls", description = "Give a new cluster certificates, and require mutual TLS.")
   private boolean usesTls;
 
+  @Option(
+      names = "--zones",
+      paramLabel = "N",
+      description =
+          "Spread a new cluster over N zones, at least 3, so that it survives the loss of one.")
+  private @Nullable Integer zoneCount;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     boolean isNew =
@@ -46,6 +57,8 @@ final class StartCommand implements Callable<Integer> {
       cluster.requireNoPausedNode();
       cluster.requireSpaceToStart();
       if (selection.host != null) {
+        HostPlacement.findZoneRisk(cluster.getConfig())
+            .ifPresent(risk -> errors.println("warning: " + risk));
         errors.println("The nodes of host " + selection.host + " are started.");
         return 0;
       }
@@ -80,7 +93,8 @@ final class StartCommand implements Callable<Integer> {
   }
 
   private LocalCluster createCluster(PrintWriter errors) throws IOException, InterruptedException {
-    ClusterSpec clusterSpec = specOptions.createSpec(usesTls);
+    ClusterSpec clusterSpec =
+        specOptions.createSpec(usesTls, ClusterSpec.parseZoneCount(zoneCount));
     // Before the ports are chosen, because another process could take them during the training.
     Optional<AotCacheCreator> cacheCreator = AotCacheCreator.findForInstallation();
     if (cacheCreator.isPresent()) {
@@ -92,10 +106,16 @@ final class StartCommand implements Callable<Integer> {
   private LocalCluster openExistingCluster() throws IOException {
     LocalCluster cluster = selection.openCluster();
     specOptions.requireAgreement(cluster.getConfig());
+    List<NodeConfig> nodes = cluster.getConfig().nodes();
+    ClusterSpecOptions.requireEqual(
+        "--zones",
+        zoneCount,
+        ZoneRules.declaresZones(nodes) ? ZoneRules.listZones(nodes).size() : 0,
+        "or label the nodes as docs/reference/zones.md describes");
     if (usesTls && cluster.getConfig().tlsDirectory() == null) {
       throw new ConfigException("--tls is given, but this cluster was created without TLS");
     }
-    for (NodeConfig node : cluster.getConfig().nodes()) {
+    for (NodeConfig node : nodes) {
       if (selection.host == null && !node.isOnLoopback()) {
         throw new ConfigException(
             "node %s belongs to host %s; run this command on each host with --host NAME"

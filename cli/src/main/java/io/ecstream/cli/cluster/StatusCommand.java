@@ -8,12 +8,14 @@ import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.EnumNames;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
+import io.ecstream.launcher.HostPlacement;
 import io.ecstream.launcher.LocalCluster;
 import io.ecstream.launcher.MonitoringClient;
 import io.ecstream.launcher.NodeState;
 import io.ecstream.launcher.NodeStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,7 +35,7 @@ import picocli.CommandLine.Spec;
       "Also show the model's version, job epoch and last change, and whether it is frozen."
     })
 final class StatusCommand implements Callable<Integer> {
-  private static final String ROW_FORMAT = "%-15s %-11s %5s %-12s %8s  %-22s %-22s %s%n";
+  private static final String ROW_FORMAT = "%-15s %-11s %5s %-12s %8s  %-22s %-22s %-11s %s%n";
 
   @Spec private CommandSpec spec;
   @Mixin private ClusterSelection selection;
@@ -66,14 +68,26 @@ final class StatusCommand implements Callable<Integer> {
       printCounts(statuses, output);
       output.printf("%n%s%n", ModelStatus.formatModel(model));
     }
-    List<String> unlistedIds = members.listUnlistedIds(cluster.getConfig().nodes());
-    if (!unlistedIds.isEmpty()) {
-      spec.commandLine()
-          .getErr()
-          .println(
-              "warning: cluster.yaml is out of date; it lacks " + String.join(", ", unlistedIds));
-    }
+    listWarnings(cluster.getConfig(), members)
+        .forEach(warning -> spec.commandLine().getErr().println("warning: " + warning));
     return 0;
+  }
+
+  private static List<String> listWarnings(ClusterConfig config, MemberStatus members) {
+    List<String> warnings = new ArrayList<>();
+    List<String> unlistedIds = members.listUnlistedIds(config.nodes());
+    if (!unlistedIds.isEmpty()) {
+      warnings.add("cluster.yaml is out of date; it lacks " + String.join(", ", unlistedIds));
+    }
+    List<String> mislabelledIds = members.listIdsWithOtherZone(config.nodes());
+    if (mislabelledIds.isEmpty()) {
+      HostPlacement.findZoneRisk(config).ifPresent(warnings::add);
+    } else {
+      warnings.add(
+          "the cluster does not use the zones that cluster.yaml has for %s; if this file is current, copy it to every host, and restart one source or sink"
+              .formatted(String.join(", ", mislabelledIds)));
+    }
+    return warnings;
   }
 
   private static List<JsonNode> fetchSinkStatuses(ClusterConfig config, List<NodeStatus> statuses) {
@@ -121,6 +135,7 @@ final class StatusCommand implements Callable<Integer> {
           .put("http_address", node.httpAddress())
           .put("data_directory", node.dataDirectory().toString())
           .put("group", node.group())
+          .put("zone", node.getZoneOrHost())
           .put("state", EnumNames.format(status.state()))
           .put("membership", members.findMembership(node));
     }
@@ -130,7 +145,16 @@ final class StatusCommand implements Callable<Integer> {
   private static void printTable(
       List<NodeStatus> statuses, MemberStatus members, PrintWriter output) {
     output.printf(
-        ROW_FORMAT, "ID", "ROLE", "GROUP", "STATE", "PID", "ADDRESS", "HTTP ADDRESS", "MEMBERSHIP");
+        ROW_FORMAT,
+        "ID",
+        "ROLE",
+        "GROUP",
+        "STATE",
+        "PID",
+        "ADDRESS",
+        "HTTP ADDRESS",
+        "MEMBERSHIP",
+        "ZONE");
     for (NodeStatus status : statuses) {
       NodeConfig node = status.node();
       output.printf(
@@ -142,7 +166,8 @@ final class StatusCommand implements Callable<Integer> {
           Objects.toString(status.pid(), "-"),
           node.address(),
           Objects.toString(node.httpAddress(), "-"),
-          Objects.toString(members.findMembership(node), "-"));
+          Objects.toString(members.findMembership(node), "-"),
+          node.getZoneOrHost());
     }
   }
 }

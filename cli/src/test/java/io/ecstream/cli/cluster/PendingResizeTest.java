@@ -163,7 +163,8 @@ class PendingResizeTest {
   private void interruptResize(
       Map<NodeRole, Integer> nodeCounts, List<String> removedIds, String expectedLine) {
     ResizeRequest request =
-        new ResizeRequest(nodeCounts, removedIds, Map.of(), HostPlacement.DEFAULT_FIRST_PORT);
+        new ResizeRequest(
+            nodeCounts, removedIds, Map.of(), HostPlacement.DEFAULT_FIRST_PORT, List.of());
     ClusterResizer resizer = new ClusterResizer(directory.resolve("cluster"));
     assertThatThrownBy(
             () ->

@@ -7,6 +7,7 @@ import io.ecstream.server.status.ClusterStatus.FeatureState;
 import io.ecstream.server.status.ClusterStatus.Latency;
 import io.ecstream.server.status.ClusterStatus.Quality;
 import io.ecstream.server.status.ClusterStatus.SubscriptionLag;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeAll;
@@ -123,6 +124,48 @@ class DashboardStatesTest extends DashboardFixture {
 
     showState(state -> state.hostCount = 1);
     browser.waitForText("#tolerance", "Output needs host host-0");
+  }
+
+  @Test
+  void showsWhichZonesAreDownOrNeeded() {
+    showState(state -> state.hasZones = true);
+    browser.waitForText(
+        "#tolerance[data-severity=ok]", "The cluster survives the loss of any zone");
+    browser.waitForText("[data-node=source-1]", "host-1", "zone-1");
+
+    showState(
+        state -> {
+          state.hasZones = true;
+          state.failedIds = Set.of("controller-1", "source-1", "processor-0", "processor-3");
+        });
+    browser.waitForText(
+        "#tolerance[data-severity=warning]",
+        "Zone zone-1 is down",
+        "The cluster needs zone zone-0, zone-2");
+
+    // Each role would survive zone-0, but the remaining source and sink would share zone-2.
+    showState(
+        state -> {
+          state.hasZones = true;
+
+          state.nodeIds =
+              List.of(
+                  "controller-0",
+                  "controller-1",
+                  "controller-2",
+                  "source-0",
+                  "source-1",
+                  "source-2",
+                  "sink-0",
+                  "processor-0",
+                  "sink-1",
+                  "processor-1",
+                  "processor-2",
+                  "processor-3");
+          state.failedIds = Set.of("source-1");
+        });
+    browser.waitForText(
+        "#tolerance[data-severity=warning]", "The cluster needs zone zone-0, zone-2");
   }
 
   @Test

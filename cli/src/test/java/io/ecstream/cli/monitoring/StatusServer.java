@@ -39,6 +39,7 @@ final class StatusServer implements AutoCloseable {
     boolean hasLostResults;
     boolean isRoleThreadBlocked;
     int hostCount = 3;
+    boolean hasZones;
     long uptimeMs = 60_000;
     boolean isStarting;
     double pauseMs;
@@ -196,6 +197,7 @@ final class StatusServer implements AutoCloseable {
         role,
         role.equals("processor") ? Integer.parseInt(id.substring(role.length() + 1)) / 4 : null,
         host,
+        current.hasZones ? host.replace("host", "zone") : null,
         "localhost:" + (8000 + current.nodeIds.indexOf(id)),
         current.failedIds.contains(id) ? "down" : "up",
         null,

@@ -36,7 +36,7 @@ final class HistoryMarks {
 
   /**
    * Returns whether {@code witnessIds} include a witness and its backup, or omit no such pair. One
-   * host's witnesses may thus be down, and no single host decides while two others are unheard.
+   * zone's witnesses may thus be down, and no single zone decides while two others are unheard.
    */
   boolean isQuorum(Set<String> witnessIds, WitnessList latestList) {
     return Stream.concat(Stream.of(latestList), reportedLists.values().stream())

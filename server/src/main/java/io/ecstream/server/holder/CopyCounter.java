@@ -3,7 +3,6 @@ package io.ecstream.server.holder;
 import static io.ecstream.server.runtime.Timeouts.LIVENESS_TIMEOUT_NANOS;
 
 import com.google.common.collect.Maps;
-import io.ecstream.config.ClusterConfig;
 import io.ecstream.protocol.v1.Member;
 import io.ecstream.server.membership.ClusterView;
 import io.ecstream.server.metadata.BatchOrder;
@@ -24,9 +23,9 @@ import java.util.Queue;
 import java.util.Set;
 
 /**
- * Counts the cluster's retained events that lack two synced copies on running nodes: of the payload
- * from the checkpoint on, and of the result below it. A copy counts only if its node reports it, so
- * the count is an upper bound.
+ * Counts the cluster's retained events that lack synced copies on running nodes of two zones: of
+ * the payload from the checkpoint on, and of the result below it. A copy counts only if its node
+ * reports it, so the count is an upper bound.
  */
 final class CopyCounter {
   /** Results are compared with the checkpoint of this many updates ago, which the reports cover. */
@@ -37,6 +36,11 @@ final class CopyCounter {
   private final ClusterView view;
   private final CopyReports reports;
   private final Queue<Long> checkpointOffsets = new ArrayDeque<>();
+
+  /** The records before this micro-batch have holders in two zones, as of {@link #memberEpoch}. */
+  private long separatedEndBatch;
+
+  private long memberEpoch;
   private volatile long eventCount = 1;
   private volatile long updateNanos;
 
@@ -48,7 +52,7 @@ final class CopyCounter {
     this.reports = reports;
     Gauge.builder("ecstream.under.replicated.events", this::getEventCount)
         .description(
-            "Retained events of the cluster that lack two synced copies; at least 1 while unknown")
+            "Retained events of the cluster that lack synced copies in two zones; at least 1 while unknown")
         .register(environment.getMeterRegistry());
   }
 
@@ -71,6 +75,10 @@ final class CopyCounter {
     checkpointOffsets.add(state.getOrder().getCheckpoint().getNextOffset());
     if (checkpointOffsets.size() > CHECKPOINT_LAG_UPDATES + 1) {
       checkpointOffsets.remove();
+    }
+    if (memberEpoch != state.getMembers().getMembership().getEpoch()) {
+      memberEpoch = state.getMembers().getMembership().getEpoch();
+      separatedEndBatch = 0;
     }
     Map<String, CopyReport> current = reports.findCurrentReports(nowNanos);
     eventCount = countResultEvents(current) + countPayloadEvents(state.getOrder(), current);
@@ -113,7 +121,7 @@ final class CopyCounter {
             .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
             .toList()) {
       nodeIds.add(node.getKey());
-      if (nodeIds.containsAll(pair.getSinkIdsList()) || containsPartners(nodeIds)) {
+      if (containsPartners(nodeIds)) {
         return node.getValue();
       }
     }
@@ -129,13 +137,14 @@ final class CopyCounter {
                         report.getMissingRecordCount() == 0
                             && report.getHolderAdditionCount() >= order.getHolderAdditionCount())
                 .keySet());
-    if (completeIds.size()
-        > CopyPlacement.listPeers(view.getConfig(), environment.getNodeId()).size()) {
-      return 0;
-    }
+    boolean areAllComplete =
+        completeIds.size()
+            > CopyPlacement.listPeers(view.getConfig(), environment.getNodeId()).size();
+    long firstBatch =
+        Math.max(order.getCheckpoint().getNextBatch(), areAllComplete ? separatedEndBatch : 0);
     Map<List<String>, Boolean> safetyByHolders = new HashMap<>();
     long count = 0;
-    for (long batch = order.getCheckpoint().getNextBatch(); batch < order.getNextBatch(); batch++) {
+    for (long batch = firstBatch; batch < order.getNextBatch(); batch++) {
       OrderedBatch entry = order.getBatch(batch);
       boolean isSafe =
           safetyByHolders.computeIfAbsent(
@@ -143,17 +152,13 @@ final class CopyCounter {
               ids -> containsPartners(ids.stream().filter(completeIds::contains).toList()));
       count += isSafe ? 0 : entry.getEventCount();
     }
+    if (count == 0) {
+      separatedEndBatch = order.getNextBatch();
+    }
     return count;
   }
 
-  /** Returns whether two of {@code nodeIds} may hold the two copies; see {@link CopyPlacement}. */
   private boolean containsPartners(List<String> nodeIds) {
-    if (nodeIds.size() < 2) {
-      return false;
-    }
-    ClusterConfig config = view.getConfig();
-    return nodeIds.stream().map(id -> config.getNode(id).getHost()).distinct().count() > 1
-        || CopyPlacement.listEligibleIds(view.getActiveConfig(nodeIds), nodeIds.getFirst())
-            .contains(nodeIds.getLast());
+    return CopyPlacement.containsPartners(view.getActiveConfig(nodeIds), nodeIds);
   }
 }

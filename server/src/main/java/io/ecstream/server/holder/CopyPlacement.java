@@ -13,15 +13,21 @@ public final class CopyPlacement {
   private CopyPlacement() {}
 
   /**
-   * Returns the sources and sinks on other hosts than {@code holderId}, in file order. If there are
+   * Returns the sources and sinks in other zones than {@code holderId}, in file order. If there are
    * none, returns all other sources and sinks.
    */
   public static List<String> listEligibleIds(ClusterConfig config, String holderId) {
-    String host = config.getNode(holderId).getHost();
+    String zone = config.getNode(holderId).getZoneOrHost();
     List<NodeConfig> peers = listPeers(config, holderId);
     List<NodeConfig> remotePeers =
-        peers.stream().filter(peer -> !peer.getHost().equals(host)).toList();
+        peers.stream().filter(peer -> !peer.getZoneOrHost().equals(zone)).toList();
     return (remotePeers.isEmpty() ? peers : remotePeers).stream().map(NodeConfig::id).toList();
+  }
+
+  /** Returns whether two of {@code nodeIds}, all members of {@code config}, are separate copies. */
+  public static boolean containsPartners(ClusterConfig config, List<String> nodeIds) {
+    return nodeIds.size() > 1
+        && !Collections.disjoint(listEligibleIds(config, nodeIds.getFirst()), nodeIds);
   }
 
   /**

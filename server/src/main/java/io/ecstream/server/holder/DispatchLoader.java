@@ -73,7 +73,7 @@ final class DispatchLoader {
     this.replica = replica;
     this.store = store;
     this.dispatcher = dispatcher;
-    pool = new ProcessorPool(config, environment.getNanoTime());
+    pool = new ProcessorPool(environment.getNodeId(), config, environment.getNanoTime());
     memory = new BatchMemory(replica.getJobs(), config.dataPieceCount());
     nextDispatchId = 1 + (environment.getRandom().nextLong() >>> 2);
   }
@@ -84,7 +84,13 @@ final class DispatchLoader {
 
   /** Sizes the active groups by the entries that the order has just gained. */
   void recordCommits(List<OrderedBatch> entries) {
-    pool.recordCommits(computeLoad(entries), environment.getNanoTime());
+    List<OrderedBatch> zoneEntries =
+        entries.stream()
+            .filter(
+                entry ->
+                    entry.hasRecord() && pool.sharesZoneGroups(entry.getRecord().getHolderIds(0)))
+            .toList();
+    pool.recordCommits(computeLoad(entries), computeLoad(zoneEntries), environment.getNanoTime());
   }
 
   boolean hasCapacity() {

@@ -16,8 +16,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Proposes this node as an additional holder of the retained records that have only one usable
- * holder. After the commit, {@link PayloadHolder} fetches them like any other missing record. No
+ * Proposes this node as an additional holder of the retained records whose usable holders are in
+ * one zone. After the commit, {@link PayloadHolder} fetches them like any other missing record. No
  * holder is removed, so a false timeout costs only an extra copy.
  */
 final class HolderReplacer {
@@ -83,7 +83,7 @@ final class HolderReplacer {
 
   private void proposeAddition(List<String> holderIds) {
     LOGGER.info(
-        "A holder in {} has timed out or cannot store its copies; proposing to copy their payload below micro-batch {}",
+        "The usable holders among {} are in one zone; proposing to copy their payload below micro-batch {}",
         holderIds,
         scanEndBatch);
     pendingCommandCount++;

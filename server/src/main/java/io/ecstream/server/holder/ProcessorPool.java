@@ -1,12 +1,16 @@
 package io.ecstream.server.holder;
 
 import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.server.runtime.Interval;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Chooses the processors of each dispatch. The rate of the commits decides how many groups share
@@ -15,6 +19,10 @@ import java.util.function.Predicate;
  * advances quickly, which exercises every processor; under heavy load it is group 0
  * (journal/active-groups.md). A group rotates its parity. A suspected member is replaced by a
  * processor of another group, so that the code regains its slack.
+ *
+ * <p>If whole groups are in this holder's zone, they come first, and only the commits that this
+ * zone dispatches count. Once those exceed its groups, the commits of all zones count again, so
+ * that the groups of other zones share the work (journal/zones.md).
  */
 final class ProcessorPool {
   /** 16 MB/s of payload per processor: a small share of a 1 Gbit/s link. */
@@ -66,39 +74,88 @@ final class ProcessorPool {
     }
   }
 
+  /** The number of groups that recent commits keep busy. */
+  private static final class CommittedLoad {
+    private double groupCount;
+    private long updateNanos;
+
+    CommittedLoad(long nowNanos) {
+      updateNanos = nowNanos;
+    }
+
+    double getGroupCount(long nowNanos) {
+      return groupCount
+          * StrictMath.exp((double) (updateNanos - nowNanos) / LOAD_TIME_CONSTANT_NANOS);
+    }
+
+    void addCost(long costNanos, long nowNanos) {
+      groupCount = getGroupCount(nowNanos) + (double) costNanos / LOAD_TIME_CONSTANT_NANOS;
+      updateNanos = nowNanos;
+    }
+  }
+
+  private final String holderId;
   private final int dataPieceCount;
   private final Interval advanceInterval = Interval.ofMillis(250);
 
+  /** The preferred groups, then the others in descending order, which their own zones use last. */
   private final List<Group> groups = new ArrayList<>();
+
+  private final CommittedLoad clusterLoad;
+  private final CommittedLoad zoneLoad;
+
+  /** The number of groups in this holder's zone or, if it has none, of all groups. */
+  private int preferredCount;
+
+  /** The nodes that prefer the same groups; empty if all groups are preferred. */
+  private Set<String> zoneNodeIds = Set.of();
+
   private int sourceCount;
+  private int zoneSourceCount;
   private long advanceCount;
 
-  /** The number of groups that the recent commits keep busy. */
-  private double committedLoad;
-
-  private long loadNanos;
-
-  ProcessorPool(ClusterConfig config, long nowNanos) {
+  ProcessorPool(String holderId, ClusterConfig config, long nowNanos) {
+    this.holderId = holderId;
     dataPieceCount = config.dataPieceCount();
-    loadNanos = nowNanos;
+    clusterLoad = new CommittedLoad(nowNanos);
+    zoneLoad = new CommittedLoad(nowNanos);
     replaceConfig(config, nowNanos);
   }
 
   void replaceConfig(ClusterConfig config, long nowNanos) {
-    sourceCount = config.getNodeIds(NodeRole.SOURCE).size();
+    String zone = config.getNode(holderId).zone();
+    Set<String> localIds =
+        config.nodes().stream()
+            .filter(node -> zone == null || zone.equals(node.zone()))
+            .map(NodeConfig::id)
+            .collect(Collectors.toSet());
+    List<List<String>> allGroups = List.copyOf(config.getProcessorGroups().values());
+    List<List<String>> localGroups = allGroups.stream().filter(localIds::containsAll).toList();
+    List<List<String>> preferredGroups = localGroups.isEmpty() ? allGroups : localGroups;
     groups.clear();
-    config.getProcessorGroups().values().forEach(ids -> groups.add(new Group(ids, nowNanos)));
+    Stream.concat(preferredGroups.stream(), allGroups.reversed().stream())
+        .distinct()
+        .forEach(ids -> groups.add(new Group(ids, nowNanos)));
+    preferredCount = preferredGroups.size();
+    zoneNodeIds = preferredCount < groups.size() ? localIds : Set.of();
+    List<String> sourceIds = config.getNodeIds(NodeRole.SOURCE);
+    sourceCount = sourceIds.size();
+    zoneSourceCount = Math.max(1, (int) sourceIds.stream().filter(localIds::contains).count());
+  }
+
+  /** Returns whether {@code nodeId} and this holder are in one zone that has groups of its own. */
+  boolean sharesZoneGroups(String nodeId) {
+    return zoneNodeIds.contains(nodeId);
   }
 
   int getGroupCount() {
     return groups.size();
   }
 
-  /** Counts the new commits of all sources. */
-  void recordCommits(RunLoad commits, long nowNanos) {
-    committedLoad =
-        getCommittedLoad(nowNanos) + (double) computeCostNanos(commits) / LOAD_TIME_CONSTANT_NANOS;
-    loadNanos = nowNanos;
+  /** Counts the new commits. The first holders of {@code zoneCommits} {@link #sharesZoneGroups}. */
+  void recordCommits(RunLoad allCommits, RunLoad zoneCommits, long nowNanos) {
+    clusterLoad.addCost(computeCostNanos(allCommits), nowNanos);
+    zoneLoad.addCost(computeCostNanos(zoneCommits), nowNanos);
   }
 
   /** Returns whether at least k processors are available. */
@@ -124,7 +181,11 @@ final class ProcessorPool {
     } else if (advanceInterval.tryRestart(nowNanos)) {
       advanceCount++;
     }
-    int groupIndex = selectGroupIndex(choice.avoidedId(), nowNanos);
+    boolean isWithinZone =
+        !zoneNodeIds.isEmpty() && zoneLoad.getGroupCount(nowNanos) <= preferredCount;
+    int groupIndex =
+        selectGroupIndex(
+            (isWithinZone ? zoneLoad : clusterLoad).getGroupCount(nowNanos), choice, nowNanos);
     Group group = groups.get(groupIndex);
     int groupSize = group.memberIds.size();
     List<String> selected = new ArrayList<>(groupSize);
@@ -132,8 +193,12 @@ final class ProcessorPool {
     for (String memberId : group.rotateMembers()) {
       (choice.isAvailable().test(memberId) ? selected : suspected).add(memberId);
     }
-    for (int step = 1; step < groups.size() && selected.size() < groupSize; step++) {
-      for (String spareId : groups.get((groupIndex + step) % groups.size()).rotateMembers()) {
+    for (int step = 0; step < groups.size() && selected.size() < groupSize; step++) {
+      int spareIndex = computeGroupIndex(groupIndex, step);
+      if (spareIndex == groupIndex) {
+        continue;
+      }
+      for (String spareId : groups.get(spareIndex).rotateMembers()) {
         if (selected.size() < groupSize && choice.isAvailable().test(spareId)) {
           selected.add(spareId);
         }
@@ -142,7 +207,9 @@ final class ProcessorPool {
     // The other sources are assumed to send as much.
     long busyNanos =
         Math.max(0, group.busyEndNanos - nowNanos)
-            + sourceCount * computeCostNanos(run) / PEAK_LOAD_FACTOR;
+            + (isWithinZone ? zoneSourceCount : sourceCount)
+                * computeCostNanos(run)
+                / PEAK_LOAD_FACTOR;
     group.busyEndNanos = nowNanos + Math.min(MAX_BUSY_NANOS, busyNanos);
     // Suspected members get parity, whose loss costs no gradient and no decoding.
     selected.addAll(suspected.subList(0, groupSize - selected.size()));
@@ -156,23 +223,30 @@ final class ProcessorPool {
         / dataPieceCount;
   }
 
-  private double getCommittedLoad(long nowNanos) {
-    return committedLoad
-        * StrictMath.exp((double) (loadNanos - nowNanos) / LOAD_TIME_CONSTANT_NANOS);
+  /** Returns the preferred groups in cyclic order from {@code firstIndex}, and then the others. */
+  private int computeGroupIndex(long firstIndex, int step) {
+    return step < preferredCount ? Math.floorMod(firstIndex + step, preferredCount) : step;
   }
 
-  /** Returns the least busy of the active groups, unless it is full and a later one is not. */
-  private int selectGroupIndex(String avoidedId, long nowNanos) {
+  /**
+   * Returns the least busy of the first {@code activeCount} groups, unless it is full and a later
+   * one is not. A group without an available member, as after the loss of its zone, does not count.
+   */
+  private int selectGroupIndex(double activeCount, Choice choice, long nowNanos) {
     int bestIndex = 0;
     long bestWaitNanos = Long.MAX_VALUE;
-    double activeCount = getCommittedLoad(nowNanos);
+    int availableCount = 0;
     for (int step = 0;
-        step < groups.size() && (step < activeCount || bestWaitNanos > BURST_NANOS);
+        step < groups.size() && (availableCount < activeCount || bestWaitNanos > BURST_NANOS);
         step++) {
-      int index = Math.floorMod(advanceCount + step, groups.size());
+      int index = computeGroupIndex(advanceCount, step);
       Group group = groups.get(index);
+      if (group.memberIds.stream().noneMatch(choice.isAvailable())) {
+        continue;
+      }
+      availableCount++;
       long waitNanos = group.busyEndNanos - nowNanos;
-      if (waitNanos < bestWaitNanos && !group.memberIds.contains(avoidedId)) {
+      if (waitNanos < bestWaitNanos && !group.memberIds.contains(choice.avoidedId())) {
         bestIndex = index;
         bestWaitNanos = waitNanos;
       }

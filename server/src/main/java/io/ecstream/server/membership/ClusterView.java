@@ -29,7 +29,8 @@ import java.util.stream.Collectors;
 /**
  * The nodes that a source or sink works with and is connected to. The controllers and processors
  * come from its file, and the sources and sinks from the log. A member that the file lists has the
- * file's addresses, so that a restored copy of a cluster never dials the original.
+ * file's addresses, so that a restored copy of a cluster never dials the original. Its zone is that
+ * of the log.
  *
  * <p>Nodes reload their processors at different times, so each connects before any uses a
  * processor, and disconnects long after the last has stopped using it. A longer skew costs hedges,
@@ -162,7 +163,10 @@ public final class ClusterView {
 
   private NodeConfig findNode(Member member) {
     NodeConfig node = fileNodesById.get(member.getId());
-    return node != null && node.role() == Members.getRole(member) ? node : Members.toNode(member);
+    if (node == null || node.role() != Members.getRole(member)) {
+      return Members.toNode(member);
+    }
+    return member.getZone().isEmpty() ? node : node.withZone(member.getZone());
   }
 
   private void updateConnections() {

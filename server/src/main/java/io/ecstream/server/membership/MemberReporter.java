@@ -87,7 +87,7 @@ public final class MemberReporter {
                     && !members.getMembership().getReadyIdsList().contains(nodeId));
     boolean isConfirmationDue = members.isConfirmationDue(nodeId);
     if (nowNanos - epochStartNanos >= MEMBER_CHANGE_DELAY_NANOS) {
-      // A list that is still in force lacks the confirmation of a second host.
+      // A list that is still in force lacks the confirmation of a second zone.
       isConfirmationDue = !members.listEarlierLists().isEmpty();
       report.setConfirmedEpoch(members.getMembership().getConfirmedList().getEpoch());
       members.getMembership().getMembersList().stream()

@@ -1,6 +1,9 @@
 package io.ecstream.server.metadata;
 
 import io.ecstream.config.ClusterConfigValidator;
+import io.ecstream.config.Members;
+import io.ecstream.config.NodeConfig;
+import io.ecstream.config.ZoneRules;
 import io.ecstream.protocol.v1.Member;
 import java.util.List;
 import java.util.Optional;
@@ -14,7 +17,30 @@ final class MemberChangeValidator {
   static Optional<String> findError(
       MetadataState state, List<Member> addedMembers, List<String> removedIds) {
     return findAdditionError(state.getMembers(), addedMembers, removedIds)
-        .or(() -> findRemovalError(state, removedIds));
+        .or(() -> findRemovalError(state, removedIds))
+        .or(() -> findZoneError(state.getMembers(), addedMembers, removedIds));
+  }
+
+  /** If every active member has a zone, those that remain active must survive the loss of one. */
+  private static Optional<String> findZoneError(
+      MemberTable members, List<Member> addedMembers, List<String> removedIds) {
+    List<Member> activeMembers =
+        members.getMembership().getMembersList().stream()
+            .filter(member -> member.getState() == Member.State.STATE_ACTIVE)
+            .toList();
+    if (activeMembers.stream().anyMatch(member -> member.getZone().isEmpty())) {
+      return Optional.empty();
+    }
+    List<NodeConfig> remaining =
+        activeMembers.stream()
+            .filter(member -> !removedIds.contains(member.getId()))
+            .map(Members::toNode)
+            .toList();
+    List<NodeConfig> extended =
+        Stream.concat(remaining.stream(), addedMembers.stream().map(Members::toNode)).toList();
+    return ZoneRules.findMemberError(extended)
+        .or(() -> removedIds.isEmpty() ? Optional.empty() : ZoneRules.findMemberError(remaining))
+        .map(error -> "after this change, " + error);
   }
 
   private static Optional<String> findAdditionError(

@@ -1,6 +1,7 @@
 package io.ecstream.server.metadata;
 
 import com.google.common.collect.Lists;
+import io.ecstream.config.Members;
 import io.ecstream.protocol.v1.ChangeMembersRequest;
 import io.ecstream.protocol.v1.Member;
 import io.ecstream.server.wire.MemberReport;
@@ -36,13 +37,33 @@ final class MemberChanges {
       members.updateMembership(builder -> builder.addAllMembers(fileMembers));
       return;
     }
-    fileMembers.stream()
-        .filter(own -> own.getId().equals(nodeId))
-        .forEach(
-            own ->
-                members.replaceMember(
-                    own.toBuilder().setRole(member.getRole()).setState(member.getState()).build()));
+    members.updateMembership(
+        builder ->
+            fileMembers.forEach(
+                fileMember ->
+                    builder.getMembersBuilderList().stream()
+                        .filter(listed -> listed.getId().equals(fileMember.getId()))
+                        .forEach(listed -> applyFile(listed, fileMember, nodeId))));
     withdrawReadiness(nodeId);
+  }
+
+  /**
+   * Takes the addresses of the starting node from its file, and the zone of every member that the
+   * file has on its current host. One start thus labels all members in one epoch, so no two of one
+   * zone count as separate in between. An older file without zones removes none.
+   */
+  private static void applyFile(Member.Builder member, Member fileMember, String startingId) {
+    boolean isOnSameHost = Members.getHost(member.build()).equals(Members.getHost(fileMember));
+    if (member.getId().equals(startingId)) {
+      member
+          .setAddress(fileMember.getAddress())
+          .setApiAddress(fileMember.getApiAddress())
+          .setHttpAddress(fileMember.getHttpAddress())
+          .setZone(isOnSameHost ? member.getZone() : fileMember.getZone());
+    }
+    if (isOnSameHost && !fileMember.getZone().isEmpty()) {
+      member.setZone(fileMember.getZone());
+    }
   }
 
   Outcome changeMembers(ChangeMembersRequest request) {

@@ -1,6 +1,6 @@
 package io.ecstream.server.metadata;
 
-import io.ecstream.config.HostPort;
+import io.ecstream.config.Members;
 import io.ecstream.protocol.v1.Member;
 import io.ecstream.server.runtime.Witnesses;
 import io.ecstream.server.wire.Membership;
@@ -8,7 +8,6 @@ import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.WitnessList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -69,8 +68,8 @@ public final class MemberTable {
   }
 
   /**
-   * Returns whether two nodes count as two copies of results: they are on different hosts, the
-   * active members have no other host, or they are the sinks that the operator has paired.
+   * Returns whether two nodes count as two copies of results: they are in different zones, the
+   * active members have no other zone, or they are the sinks that the operator has paired.
    */
   boolean areSeparateResultCopies(String firstId, String secondId) {
     Member first = findMember(firstId);
@@ -81,10 +80,10 @@ public final class MemberTable {
     if (first.getRole() == Member.Role.ROLE_SINK && second.getRole() == Member.Role.ROLE_SINK) {
       return true;
     }
-    String host = HostPort.parse(first.getAddress()).host();
-    return !HostPort.parse(second.getAddress()).host().equals(host)
+    String zone = Members.getZoneOrHost(first);
+    return !Members.getZoneOrHost(second).equals(zone)
         || getWitnessList().getWitnessesList().stream()
-            .allMatch(witness -> witness.getHost().equals(host));
+            .allMatch(witness -> witness.getZone().equals(zone));
   }
 
   /** Returns the current list, which is empty unless {@link #isNamed}. */
@@ -138,13 +137,6 @@ public final class MemberTable {
             .filter(list -> list.getEpoch() >= confirmedEpoch)
             .toList();
     updateMembership(builder -> builder.clearWitnessLists().addAllWitnessLists(lists));
-  }
-
-  /** Replaces the member with the id of {@code member}. */
-  void replaceMember(Member member) {
-    int index =
-        membership.getMembersList().indexOf(Objects.requireNonNull(findMember(member.getId())));
-    updateMembership(builder -> builder.setMembers(index, member));
   }
 
   /** Starts an epoch if {@code update} changes the members, and a list if it changes witnesses. */

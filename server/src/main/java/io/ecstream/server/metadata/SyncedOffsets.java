@@ -7,7 +7,6 @@ import java.util.function.BiPredicate;
 
 /** How far each node has synced the results of each sink pair. */
 public final class SyncedOffsets {
-  public static final int RESULT_COPY_COUNT = 2;
 
   private SyncedOffsets() {}
 

@@ -8,7 +8,6 @@ import io.ecstream.server.holder.CopyPlacement;
 import io.ecstream.server.holder.CopyReports;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.metadata.SinkPairTable;
-import io.ecstream.server.metadata.SyncedOffsets;
 import io.ecstream.server.runtime.NodeLiveness;
 import io.ecstream.server.wire.SinkPairState;
 import java.util.ArrayList;
@@ -23,8 +22,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides whether this source must copy the results of a sink pair. It samples the highest synced
  * offset of a sink. A copy is required if, after a timeout, that offset is neither consumed nor
- * synced on two responsive nodes among the sinks and the preceding sources. This covers a sink that
- * is down, cut off, slow, full or still repairing. A false decision costs only an extra copy.
+ * synced in two zones, on responsive nodes among the sinks and the preceding sources. This covers a
+ * sink that is down, cut off, slow, full, still repairing or in the zone of the other. A false
+ * decision costs only an extra copy.
  */
 final class BackupPolicy {
 
@@ -84,16 +84,18 @@ final class BackupPolicy {
     long timeoutNanos =
         RESULT_SYNC_TIMEOUT_NANOS + precedingIds.size() * TIMEOUT_PER_PRECEDING_SOURCE_NANOS;
     if (nowNanos - sampleNanos >= timeoutNanos) {
-      long copyCount =
+      List<String> copyIds =
           Stream.concat(sinkIds.stream(), precedingIds.stream())
               .filter(id -> !liveness.hasTimedOut(id, nowNanos))
               .filter(isUsable)
               .filter(id -> getSyncedOffset.applyAsLong(id) >= sampledOffset)
-              .count();
+              .filter(
+                  id -> config.getNodeIds(NodeRole.SINK).contains(id) || precedingIds.contains(id))
+              .toList();
       isCopyRequired =
           sampledOffset
                   > Math.max(pair.getFirstOffset(), state.getSubscriptions().getRetainedOffset())
-              && copyCount < SyncedOffsets.RESULT_COPY_COUNT;
+              && !CopyPlacement.containsPartners(config, copyIds);
       sampledOffset = SinkPairTable.limitOffset(pair, getSyncedOffset.applyAsLong(sinkId));
       sampleNanos = nowNanos;
     }

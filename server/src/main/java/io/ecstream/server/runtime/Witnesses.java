@@ -1,7 +1,6 @@
 package io.ecstream.server.runtime;
 
 import io.ecstream.config.ClusterConfig;
-import io.ecstream.config.HostPort;
 import io.ecstream.config.Members;
 import io.ecstream.protocol.v1.Member;
 import io.ecstream.server.wire.Witness;
@@ -30,9 +29,7 @@ public final class Witnesses {
     for (Member member : members) {
       if (member.getState() == Member.State.STATE_ACTIVE) {
         list.addWitnesses(
-            Witness.newBuilder()
-                .setId(member.getId())
-                .setHost(HostPort.parse(member.getAddress()).host()));
+            Witness.newBuilder().setId(member.getId()).setZone(Members.getZoneOrHost(member)));
       }
     }
     return list.build();
@@ -47,17 +44,17 @@ public final class Witnesses {
     return list.getWitnessesList().stream().map(Witness::getId).toList();
   }
 
-  /** Maps each witness to the witnesses on other hosts or, if there are none, to all others. */
+  /** Maps each witness to the witnesses in other zones or, if there are none, to all others. */
   public static Map<String, List<String>> findBackupIds(WitnessList list) {
     List<Witness> witnesses = list.getWitnessesList();
-    boolean isSingleHost = witnesses.stream().map(Witness::getHost).distinct().count() == 1;
+    boolean isSingleZone = witnesses.stream().map(Witness::getZone).distinct().count() == 1;
     Map<String, List<String>> backupIds = new LinkedHashMap<>();
     for (Witness witness : witnesses) {
       backupIds.put(
           witness.getId(),
           witnesses.stream()
               .filter(other -> !other.equals(witness))
-              .filter(other -> isSingleHost || !other.getHost().equals(witness.getHost()))
+              .filter(other -> isSingleZone || !other.getZone().equals(witness.getZone()))
               .map(Witness::getId)
               .toList());
     }

@@ -75,6 +75,7 @@ public record ClusterStatus(
   /**
    * A node as this sink sees it.
    *
+   * @param zone null in a cluster without zones
    * @param state the lowercase name of a {@link NodeLiveness.State}
    * @param membership of a source or sink: {@code joining}, {@code active} or {@code leaving}
    * @param responseMs see {@link ResponseTimes#getMaxMs}
@@ -84,6 +85,7 @@ public record ClusterStatus(
       String role,
       @Nullable Integer group,
       String host,
+      @Nullable String zone,
       @Nullable String httpAddress,
       String state,
       @Nullable String membership,

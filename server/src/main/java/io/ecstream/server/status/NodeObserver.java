@@ -93,6 +93,7 @@ final class NodeObserver {
         EnumNames.format(node.role()),
         node.group(),
         node.getHost(),
+        node.zone(),
         node.httpAddress(),
         EnumNames.format(getState(node.id(), nowNanos)),
         member == null ? null : Members.formatState(member),

@@ -73,6 +73,10 @@ final class StatusGauges {
         "sink.failed.pairs",
         "Sink pairs that subscribers need, of which no sink is up",
         StatusGauges::countFailedPairs);
+    registerGauge(
+        "sink.failed.zones",
+        "Declared zones in which no node is up",
+        StatusGauges::countFailedZones);
     registerGauge("sink.parity.pieces", "The r of the code k+r", ClusterStatus::parityPieceCount);
   }
 
@@ -142,6 +146,17 @@ final class StatusGauges {
             .toList();
     return current.sinkPairs().stream()
         .filter(pair -> pair.isRequired() && pair.sinkIds().stream().noneMatch(upIds::contains))
+        .count();
+  }
+
+  private static long countFailedZones(ClusterStatus current) {
+    String upState = EnumNames.format(NodeLiveness.State.UP);
+    return current.nodes().stream()
+        .filter(node -> node.zone() != null)
+        .collect(Collectors.groupingBy(node -> Objects.requireNonNull(node.zone())))
+        .values()
+        .stream()
+        .filter(nodes -> nodes.stream().noneMatch(node -> node.state().equals(upState)))
         .count();
   }
 

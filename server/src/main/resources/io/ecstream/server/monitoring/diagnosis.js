@@ -1,7 +1,7 @@
 // Derives the header's findings from /status.
 
 import { describeSlowStage, diagnoseSink, hasRecovered, LATENCY_TARGET_MS } from "./delays.js";
-import { createFinding, describeFailures, describeSources, isFailed, MAX_LISTED_COUNT, selectRole, selectSinks } from "./findings.js";
+import { createFinding, describeFailures, describeSources, isFailed, listZones, MAX_LISTED_COUNT, selectRole, selectSinks } from "./findings.js";
 import { formatDuration, formatList, formatPercent, formatQuantity, formatRate } from "./formats.js";
 import { diagnoseModel } from "./model.js";
 
@@ -125,13 +125,33 @@ function diagnoseOutput(status) {
   return isFlowing ? createFinding("ok", "Results flow", summary) : createFinding("neutral", "No new results", summary);
 }
 
+const countTolerated = (status, nodes) => Math.min(...Object.values(countSpareNodes(status, nodes)));
+
+function describeFailedZones(status) {
+  const upZones = listZones(status.nodes.filter((node) => !isFailed(node)));
+  return listZones(status.nodes).filter((zone) => !upZones.includes(zone)).map((zone) => `Zone ${zone} is down`);
+}
+
+/** Beside a spare node of each role, the input needs sources or sinks in two zones for its copies. */
+function describeRequiredZones(status) {
+  const zones = listZones(status.nodes);
+  const requiredZones = zones.filter((zone) => {
+    const others = status.nodes.filter((node) => node.zone !== zone);
+    const holders = [...selectRole(others, "source"), ...selectRole(others, "sink")].filter((node) => !isFailed(node));
+    return countTolerated(status, others) < 0 || listZones(holders).length < 2;
+  }).filter((zone) => status.nodes.some((node) => node.zone === zone && !isFailed(node)));
+  if (requiredZones.length > 0) {
+    return `The cluster needs zone ${formatList(requiredZones, MAX_LISTED_COUNT)}`;
+  }
+  return zones.length > 0 && "The cluster survives the loss of any zone";
+}
+
 function diagnoseTolerance(status) {
-  const countTolerated = (nodes) => Math.min(...Object.values(countSpareNodes(status, nodes)));
-  const toleratedCount = countTolerated(status.nodes);
+  const toleratedCount = countTolerated(status, status.nodes);
   // Processors come last, so that many of them cannot hide another failure.
   const failures = describeFailures(status.nodes.toSorted((a, b) => (a.role === "processor") - (b.role === "processor")));
   if (toleratedCount < 0) {
-    return createFinding("error", "Too many nodes have failed", failures);
+    return createFinding("error", "Too many nodes have failed", ...describeFailedZones(status), failures);
   }
   const spares = Object.entries(countSpareNodes(status)).map(([role, count]) => formatQuantity(count, role));
   const spareProcessorCount = countSpareNodes(status).processor;
@@ -139,12 +159,14 @@ function diagnoseTolerance(status) {
   const requiredHosts = [...Map.groupBy(status.nodes, (node) => node.host)]
     .filter(([, members]) => members.length > spareProcessorCount || members.some((node) => node.role !== "processor"))
     .map(([host]) => host)
-    .filter((host) => countTolerated(status.nodes.filter((node) => node.host !== host)) < 0);
+    .filter((host) => countTolerated(status, status.nodes.filter((node) => node.host !== host)) < 0);
   return createFinding(failures ? "warning" : "ok",
     toleratedCount === 0 ? "One more failure can stop output" : `Output survives ${formatQuantity(toleratedCount, "more failure")}`,
+    ...describeFailedZones(status),
     failures || "All nodes are up",
     `Spare: ${spares.join(", ")}`,
-    requiredHosts.length > 0 && `Output needs host ${formatList(requiredHosts, MAX_LISTED_COUNT)}`);
+    requiredHosts.length > 0 && `Output needs host ${formatList(requiredHosts, MAX_LISTED_COUNT)}`,
+    describeRequiredZones(status));
 }
 
 /** Returns the findings by element id. */

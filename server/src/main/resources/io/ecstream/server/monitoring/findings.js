@@ -10,6 +10,8 @@ export const createFinding = (severity, title, ...sentences) =>
 export const isFailed = (node) => node.state !== "up";
 export const selectRole = (nodes, role) => nodes.filter((node) => node.role === role);
 
+export const listZones = (nodes) => [...new Set(nodes.map((node) => node.zone).filter(Boolean))];
+
 export const describeFailures = (nodes, maxCount = MAX_LISTED_COUNT) =>
   formatList(nodes.filter(isFailed).map((node) => `${node.id} on ${node.host} is ${node.state}`), maxCount);
 

@@ -1,7 +1,7 @@
 // Draws the nodes of /status.
 
 import { createElement, replaceContent } from "./elements.js";
-import { describeFailures, isFailed } from "./findings.js";
+import { describeFailures, isFailed, listZones } from "./findings.js";
 import { formatList } from "./formats.js";
 
 const MAX_LISTED_PROCESSOR_COUNT = 24;
@@ -9,10 +9,11 @@ const MAX_SMALL_FLEET_SIZE = 60;
 
 function createGroup(group, members, parityPieceCount) {
   const failedCount = members.filter(isFailed).length;
+  const zones = listZones(members);
   const state = failedCount === 0 ? "up" : failedCount <= parityPieceCount ? "unresponsive" : "down";
   return createElement("div", { class: "group", "data-state": state },
     createElement("p", {},
-      createElement("span", {}, `group ${group}`),
+      createElement("span", {}, `group ${group}${zones.length === 1 ? ` in ${zones[0]}` : ""}`),
       createElement("span", {}, `${members.length - failedCount}/${members.length} up`)),
     createElement("div", {}, ...members.map((node) => createElement("i", {
       class: "processor", role: "img", title: `${node.id} on ${node.host}: ${node.state}`,
@@ -22,7 +23,7 @@ function createGroup(group, members, parityPieceCount) {
 
 function createBadge(node, pairs) {
   const pair = pairs.length > 1 && pairs.find(({ sink_ids: sinkIds }) => sinkIds.includes(node.id));
-  const notes = [node.host, pair && `pair ${pair.number}`, node.membership !== "active" && node.membership];
+  const notes = [node.host, node.zone, pair && `pair ${pair.number}`, node.membership !== "active" && node.membership];
   return createElement("p", { class: "badge", "data-node": node.id, "data-state": node.state },
     isFailed(node) ? `${node.id} ${node.state}` : node.id,
     createElement("small", {}, notes.filter(Boolean).join(" · ")));

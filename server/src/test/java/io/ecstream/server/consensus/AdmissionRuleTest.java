@@ -305,7 +305,7 @@ class AdmissionRuleTest {
   private static WitnessList createList(long epoch, String... witnessIds) {
     WitnessList.Builder list = WitnessList.newBuilder().setEpoch(epoch);
     for (String id : witnessIds) {
-      list.addWitnesses(Witness.newBuilder().setId(id).setHost(id));
+      list.addWitnesses(Witness.newBuilder().setId(id).setZone(id));
     }
     return list.build();
   }

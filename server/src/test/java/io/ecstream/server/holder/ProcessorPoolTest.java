@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeConfig;
 import io.ecstream.config.Settings;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
@@ -12,7 +13,9 @@ import io.ecstream.server.holder.ProcessorPool.RunLoad;
 import io.ecstream.server.simulation.Scenario;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 class ProcessorPoolTest {
@@ -29,7 +32,8 @@ class ProcessorPoolTest {
           null,
           Scenario.createNodes(1, GROUP_COUNT, 10));
   private final List<List<String>> groups = List.copyOf(config.getProcessorGroups().values());
-  private final ProcessorPool pool = new ProcessorPool(config, 0);
+  private ProcessorPool pool = new ProcessorPool("source-0", config, 0);
+  private Predicate<String> isAvailable = _ -> true;
   private long nowNanos;
 
   @Test
@@ -79,6 +83,71 @@ class ProcessorPoolTest {
         .doesNotContainAnyElementsOf(groups.get(0));
   }
 
+  @Test
+  void usesOnlyTheGroupsOfItsZoneWhileTheySuffice() {
+    declareZones("zone-1");
+
+    assertThat(dispatchRuns(createRun(1), 400, 8)).containsExactlyInAnyOrder(1, 4, 7);
+    assertThat(dispatchRuns(createRun(18_000), 1000, 8)).containsExactly(1, 4);
+  }
+
+  @Test
+  void countsNoCommitsOfOtherZones() {
+    declareZones("zone-1");
+    pool.recordCommits(createRun(10_000_000), createRun(0), nowNanos);
+
+    assertThat(dispatchRuns(createRun(6000), 100, 8)).containsExactly(1);
+  }
+
+  @Test
+  void usesAsManyGroupsAsWithoutZonesOnceItsZoneIsFull() {
+    int expectedCount = dispatchRuns(createRun(72_000), 1000, 8).size();
+    declareZones("zone-1");
+
+    assertThat(dispatchRuns(createRun(72_000), 1000, 8))
+        .hasSize(expectedCount)
+        .containsExactlyInAnyOrder(1, 4, 7, 9, 8, 6);
+  }
+
+  @Test
+  void usesAllGroupsIfItsZoneHasNone() {
+    declareZones("other");
+
+    assertThat(dispatchRuns(createRun(1), 400, 8)).hasSize(GROUP_COUNT);
+  }
+
+  @Test
+  void takesSparesFromItsZoneFirst() {
+    declareZones("zone-1");
+    ProcessorPool.Choice choice =
+        new ProcessorPool.Choice(id -> !id.equals(groups.get(1).getFirst()), "");
+
+    assertThat(pool.selectProcessors(createRun(12_000), choice, 0))
+        .containsAll(groups.get(1).subList(1, 10))
+        .containsAnyElementsOf(groups.get(4));
+  }
+
+  @Test
+  void spreadsTheLoadOfUnavailableGroupsOverAsManyOthers() {
+    declareZones("zone-1");
+    isAvailable = id -> !"zone-1".equals(getGroupZone(config.getNode(id)));
+
+    assertThat(dispatchRuns(createRun(18_000), 1000, 8)).containsExactly(9, 8);
+  }
+
+  /** Puts group n in zone n modulo 3, and the other nodes in {@code sourceZone}. */
+  private void declareZones(String sourceZone) {
+    List<NodeConfig> nodes =
+        config.nodes().stream()
+            .map(node -> node.withZone(node.group() == null ? sourceZone : getGroupZone(node)))
+            .toList();
+    pool = new ProcessorPool("source-0", config.withNodes(nodes), nowNanos);
+  }
+
+  private static String getGroupZone(NodeConfig processor) {
+    return "zone-" + Objects.requireNonNull(processor.group()) % 3;
+  }
+
   private static RunLoad createRun(long eventCount) {
     return new RunLoad(eventCount * 80, eventCount * 320);
   }
@@ -93,9 +162,9 @@ class ProcessorPoolTest {
     Set<Integer> groupIndexes = new LinkedHashSet<>();
     for (int index = 0; index < runCount; index++) {
       nowNanos += MILLISECONDS.toNanos(intervalMillis);
-      pool.recordCommits(commits, nowNanos);
+      pool.recordCommits(commits, commits, nowNanos);
       List<String> processorIds =
-          pool.selectProcessors(run, new ProcessorPool.Choice(_ -> true, ""), nowNanos);
+          pool.selectProcessors(run, new ProcessorPool.Choice(isAvailable, ""), nowNanos);
       groupIndexes.add(Iterables.indexOf(groups, processorIds::containsAll));
     }
     return groupIndexes;

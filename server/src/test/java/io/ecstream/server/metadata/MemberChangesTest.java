@@ -3,6 +3,7 @@ package io.ecstream.server.metadata;
 import static io.ecstream.server.metadata.MetadataDriver.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ecstream.config.Members;
 import io.ecstream.protocol.v1.ChangeMembersRequest;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
 import io.ecstream.protocol.v1.Member;
@@ -19,9 +20,11 @@ import io.ecstream.server.wire.Proposal;
 import io.ecstream.server.wire.RecordReference;
 import io.ecstream.server.wire.ReportSinkProgress;
 import io.ecstream.server.wire.SessionState;
+import io.ecstream.server.wire.Witness;
 import io.ecstream.server.wire.WitnessList;
 import io.grpc.Status;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -187,6 +190,71 @@ class MemberChangesTest {
 
     reportSyncedEvent("source-a");
     assertThat(reportSyncedEvent("sink-a")).isTrue();
+  }
+
+  @Test
+  void labelsAllMembersInOneEpochAndStartsAWitnessList() {
+    openSessions();
+    long epoch = getMembership().getEpoch();
+
+    tryOpenSession("sink-b", labelMembers(MEMBERS), 3);
+
+    assertThat(getMembership().getEpoch()).isEqualTo(epoch + 1);
+    assertThat(getMembership().getMembersList()).isEqualTo(labelMembers(MEMBERS));
+    assertThat(driver.state.getMembers().listEarlierLists()).hasSize(1);
+    assertThat(driver.state.getMembers().getWitnessList().getWitnessesList())
+        .extracting(Witness::getZone)
+        .containsExactly("zone-a", "zone-b", "zone-c", "zone-a", "zone-b");
+  }
+
+  @Test
+  void keepsTheZonesAtAStartWithAnOlderFile() {
+    openSessions();
+    List<Member> moved = new ArrayList<>(labelMembers(MEMBERS));
+    moved.set(2, moved.get(2).toBuilder().setAddress("new:1").setZone("zone-d").build());
+    tryOpenSession("source-c", moved, 3);
+
+    tryOpenSession("source-a", labelMembers(MEMBERS), 3);
+    tryOpenSession("source-b", MEMBERS, 3);
+
+    assertThat(getMembership().getMembersList()).isEqualTo(moved);
+  }
+
+  @Test
+  void refusesAChangeAfterWhichAZoneCouldNotBeLost() {
+    openSessions();
+    tryOpenSession("source-a", labelMembers(MEMBERS), 3);
+    Membership before = getMembership();
+
+    assertRefused(createRequest(createMembers("source-d")), "node source-d has no zone");
+    assertRefused(
+        createRequest(labelMembers(createMembers("sink-d", "sink-2d"))),
+        "form a pair in zone zone-d");
+    assertRefused(createRequest(List.of(), "source-c"), "only in the zones [zone-a, zone-b]");
+    assertRefused(
+        createRequest(labelMembers(createMembers("source-d")), "source-c"), "only in the zones");
+    assertThat(getMembership()).isEqualTo(before);
+    assertThat(applyCommand("sink-a", createRequest(List.of(), "source-a")))
+        .isEqualTo(Outcome.APPLIED);
+  }
+
+  @Test
+  void releasesPayloadOnlyOnceTwoZonesHaveSyncedTheResults() {
+    openSessions();
+    List<Member> labelled = new ArrayList<>(labelMembers(MEMBERS));
+    labelled.set(1, labelled.get(1).toBuilder().setZone("zone-a").build());
+    tryOpenSession("source-a", labelled, 3);
+    commitEvent();
+
+    reportSyncedEvent("source-b");
+    assertThat(reportSyncedEvent("sink-a")).isFalse();
+    assertThat(reportSyncedEvent("source-c")).isTrue();
+  }
+
+  private static List<Member> labelMembers(List<Member> members) {
+    return members.stream()
+        .map(member -> member.toBuilder().setZone("zone-" + Members.getHost(member)).build())
+        .toList();
   }
 
   private void commitEvent() {

@@ -59,7 +59,7 @@ final class ControllerFaults {
         .isPresent();
   }
 
-  private static boolean isHealthy(SimulatedNode node) {
+  static boolean isHealthy(SimulatedNode node) {
     return node.findInstance().filter(instance -> instance.role().isHealthy()).isPresent();
   }
 }

@@ -1,7 +1,9 @@
 package io.ecstream.server.simulation;
 
 import io.ecstream.config.NodeRole;
+import io.ecstream.config.ZoneRules;
 import io.ecstream.server.simulation.Scenario.Kind;
+import io.ecstream.verify.check.Invariant;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,13 +19,20 @@ final class FaultSchedule {
   private final NodeFaults nodeFaults;
   private final DiskFaults diskFaults;
   private final ControllerFaults controllerFaults;
+  private final ZoneFaults zoneFaults;
   private final RetentionChecker retention;
+  private final TimingChecker timing;
   private final List<String> trace;
   private final List<Fault> activeFaults = new ArrayList<>();
 
   /** Each fault and repair is added to {@code trace}. */
   FaultSchedule(
-      SimulatedCluster cluster, Workload workload, RetentionChecker retention, List<String> trace) {
+      SimulatedCluster cluster,
+      Workload workload,
+      RetentionChecker retention,
+      TimingChecker timing,
+      List<String> trace) {
+    this.timing = timing;
     this.cluster = cluster;
     this.workload = workload;
     this.retention = retention;
@@ -32,6 +41,7 @@ final class FaultSchedule {
     nodeFaults = new NodeFaults(cluster);
     controllerFaults = new ControllerFaults(cluster);
     diskFaults = new DiskFaults(cluster, retention);
+    zoneFaults = new ZoneFaults(cluster, retention);
   }
 
   /** Runs the cluster through the faults of {@code kind}; some may be active afterward. */
@@ -42,6 +52,7 @@ final class FaultSchedule {
       case BACKPRESSURE -> runStoppedSubscriber();
       case STORAGE_FAULTS -> runStorageFaults();
       case FAILOVER -> runFailovers();
+      case ZONE_LOSS -> runZoneLosses();
     }
   }
 
@@ -54,6 +65,10 @@ final class FaultSchedule {
     List<Supplier<Fault>> mix = new ArrayList<>(List.of(this::disableCoreNode));
     for (Supplier<Fault> fault : listChaosFaults()) {
       mix.addAll(Collections.nCopies(Scenario.pickElement(random, List.of(0, 0, 1, 1, 4)), fault));
+    }
+    if (ZoneRules.declaresZones(cluster.config.nodes())) {
+      mix.add(() -> zoneFaults.isolateZone(Scenario.pickElement(random, zoneFaults.listZones())));
+      mix.add(() -> zoneFaults.cutPower(Scenario.pickElement(random, zoneFaults.listZones())));
     }
     int maxGapMillis = 60 << random.nextInt(5);
     for (int remainingMillis = random.nextInt(2000, 6000); remainingMillis > 0; ) {
@@ -164,6 +179,34 @@ final class FaultSchedule {
       repairAllFaults();
       cluster.scheduler.runFor(Duration.ofMillis(random.nextInt(500, 1000)));
     }
+  }
+
+  /** The time limit also covers the return of each zone, until its data is restored. */
+  private void runZoneLosses() {
+    for (String zone : zoneFaults.listZones()) {
+      if (random.nextBoolean()) {
+        accumulateBacklog();
+      }
+      startFault(
+          random.nextBoolean() ? zoneFaults.isolateZone(zone) : zoneFaults.destroyZone(zone));
+      cluster.scheduler.runFor(Duration.ofMillis(random.nextInt(1100, 2600)));
+      repairAllFaults();
+      Invariant.COPIES_ARE_REGAINED.requireCondition(
+          cluster.scheduler.runUntil(zoneFaults::isRepaired, Duration.ofSeconds(10)),
+          () -> zone + " has not caught up");
+      cluster.scheduler.runFor(Duration.ofMillis(random.nextInt(1000)));
+    }
+  }
+
+  /** Retains results, and then payload. The time limit applies again from the return. */
+  private void accumulateBacklog() {
+    timing.finishChecking();
+    startFault(stopSubscriber());
+    cluster.scheduler.runFor(Duration.ofMillis(random.nextInt(1200)));
+    cluster.getNodes(NodeRole.PROCESSOR).forEach(node -> startFault(nodeFaults.pauseNode(node)));
+    cluster.scheduler.runFor(Duration.ofMillis(random.nextInt(1200)));
+    repairAllFaults();
+    timing.startChecking();
   }
 
   /** One node fails at a time, 0 to 500 ms after the previous one has returned. */

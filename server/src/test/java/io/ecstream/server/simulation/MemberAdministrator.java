@@ -126,7 +126,7 @@ final class MemberAdministrator implements Administrator {
   private void handleFailure(ChangeMembersRequest request, Status status) {
     if (status.getCode() != Status.Code.UNAVAILABLE) {
       Invariant.CLIENTS_SEE_NO_ERROR.requireCondition(
-          Stream.of("would remain", "is removed")
+          Stream.of("would remain", "is removed", "after this change")
               .anyMatch(Objects.toString(status.getDescription())::contains),
           () -> request + " failed with " + status);
       pendingRequests.remove(request);

@@ -243,7 +243,7 @@ final class RepairProgressTest {
     assertThat(fetchCount[0]).isBetween(1, 7);
   }
 
-  private static double readGauge(SimulatedNode node, String name) {
+  static double readGauge(SimulatedNode node, String name) {
     return node.findInstance().orElseThrow().process().getMeterRegistry().get(name).gauge().value();
   }
 

@@ -97,20 +97,35 @@ final class RetentionChecker {
 
   private boolean areResultsSafe(long firstOffset) {
     return isConsumed(firstOffset)
-        || listHolders().stream()
-                .filter(
-                    holder -> holder.resultTracker.isHeldOrLost(holder.getResultId(firstOffset)))
-                .count()
+        || countCopies(
+                listHolders().stream()
+                    .filter(
+                        holder ->
+                            holder.resultTracker.isHeldOrLost(holder.getResultId(firstOffset))))
             >= 2;
+  }
+
+  /** Counts the zones of {@code holders} or, if all active members share one zone, the nodes. */
+  private long countCopies(Stream<SimulatedNode> holders) {
+    boolean isSingleZone =
+        listHolders().stream()
+                .filter(node -> history.getState().getMembers().isActive(node.config.id()))
+                .map(node -> node.config.getZoneOrHost())
+                .distinct()
+                .count()
+            <= 1;
+    return holders
+        .map(node -> isSingleZone ? node.config.id() : node.config.getZoneOrHost())
+        .distinct()
+        .count();
   }
 
   private void checkTwoSyncedCopies(OrderedBatch batch) {
     RecordId id = batch.getRecord().getId();
     long copyCount =
-        streamHolders(batch)
-            .distinct()
-            .filter(node -> !node.isRemoved() && node.payloadTracker.isHeldOrLost(id))
-            .count();
+        countCopies(
+            streamHolders(batch)
+                .filter(node -> !node.isRemoved() && node.payloadTracker.isHeldOrLost(id)));
     Invariant.ACKNOWLEDGED_EVENTS_ARE_SAVED.requireCondition(
         copyCount >= 2,
         () ->

@@ -1,11 +1,14 @@
 package io.ecstream.server.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.Members;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.config.Settings;
 import io.ecstream.config.SettingsFormat;
+import io.ecstream.config.ZoneRules;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Loss;
@@ -15,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -34,7 +38,9 @@ public record Scenario(Kind kind, ClusterConfig config, long maxQueueBytes) {
     /** Read errors, corrupted copies and deleted directories. No seed draws this kind. */
     STORAGE_FAULTS,
     /** One source, sink, controller or disk fails at a time, or a source and a sink (P8). */
-    FAILOVER
+    FAILOVER,
+    /** Each zone in turn is cut off or destroyed, and returns (P10). No seed draws this kind. */
+    ZONE_LOSS
   }
 
   private static final List<Kind> WEIGHTED_KINDS =
@@ -67,7 +73,7 @@ public record Scenario(Kind kind, ClusterConfig config, long maxQueueBytes) {
               pickElement(
                   random, List.of(16L << 10, 64L << 10, 256L << 10, 2L << 20, defaultBacklogBytes));
           case BACKPRESSURE -> random.nextLong(512 << 10, 2 << 20);
-          case PROCESSOR_FAULTS, STORAGE_FAULTS, FAILOVER -> defaultBacklogBytes;
+          case PROCESSOR_FAULTS, STORAGE_FAULTS, FAILOVER, ZONE_LOSS -> defaultBacklogBytes;
         };
     Plan plan = pickElement(random, List.of(Plan.values()));
     return new Scenario(
@@ -94,6 +100,25 @@ public record Scenario(Kind kind, ClusterConfig config, long maxQueueBytes) {
   /** Returns this scenario with the controller, source and sink of each index on one host. */
   Scenario withSharedHosts() {
     return withNodes(config.nodes().stream().map(Scenario::moveToSharedHost).toList());
+  }
+
+  /** Returns this scenario in three zones, with 2 or 4 sources, 1 or 2 pairs and 2 to 4 groups. */
+  Scenario withZones(RandomGenerator random) {
+    List<NodeConfig> nodes =
+        replaceSinks(
+            createNodes(random.nextBoolean() ? 2 : 4, random.nextInt(2, 5), config.getGroupSize()),
+            random.nextInt(1, 3));
+    Scenario scenario = withNodes(nodes.stream().map(Scenario::assignZone).toList());
+    assertThat(ZoneRules.findError(scenario.config)).isEmpty();
+    return scenario;
+  }
+
+  /** Each role rotates over the zones, the sinks in reverse and the processors by group. */
+  static NodeConfig assignZone(NodeConfig node) {
+    int index = Integer.parseInt(node.id().substring(node.id().indexOf('-') + 1));
+    int position =
+        node.role() == NodeRole.SINK ? -1 - index : Objects.requireNonNullElse(node.group(), index);
+    return node.withZone("zone-" + Math.floorMod(position, ZoneRules.MIN_ZONE_COUNT));
   }
 
   private static NodeConfig moveToSharedHost(NodeConfig node) {

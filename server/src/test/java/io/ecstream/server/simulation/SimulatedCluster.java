@@ -3,6 +3,7 @@ package io.ecstream.server.simulation;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
+import io.ecstream.config.ZoneRules;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -66,7 +67,10 @@ final class SimulatedCluster {
     List<SimulatedNode> addedNodes = new ArrayList<>();
     int firstIndex = fileVersions.getLast().getNodes(role).size();
     for (int index = firstIndex; index < firstIndex + count; index++) {
-      SimulatedNode node = new SimulatedNode(this, Scenario.createNode(role, index, 1));
+      NodeConfig added = Scenario.createNode(role, index, 1);
+      SimulatedNode node =
+          new SimulatedNode(
+              this, ZoneRules.declaresZones(configs) ? Scenario.assignZone(added) : added);
       configs.add(node.config);
       nodes.put(node.config.id(), node);
       addedNodes.add(node);

@@ -95,6 +95,27 @@ final class Simulation {
         Workload.Variant.BASIC);
   }
 
+  /** Returns a run in which each of three zones is lost in turn, under the time limit of P10. */
+  static Simulation createWithZoneLosses(long seed) {
+    return new Simulation(
+        seed,
+        random -> Scenario.drawScenario(random, Kind.ZONE_LOSS).withZones(random),
+        MIXED_VARIANTS.get(Math.floorMod(seed, MIXED_VARIANTS.size())));
+  }
+
+  /** Returns a run in three zones under any faults. With an odd seed, members join and leave. */
+  static Simulation createWithZones(long seed) {
+    Simulation simulation =
+        new Simulation(
+            seed,
+            random -> Scenario.drawScenario(random, Kind.CHAOS).withZones(random),
+            Workload.Variant.BASIC);
+    if (seed % 2 != 0) {
+      simulation.members.startRandomChanges(/* mayStopProcessors= */ true);
+    }
+    return simulation;
+  }
+
   /** Returns a run whose failovers are less than 500 ms apart. */
   static Simulation createWithConsecutiveFailovers(long seed) {
     Simulation simulation = new Simulation(seed, Kind.FAILOVER);
@@ -130,7 +151,7 @@ final class Simulation {
     timing = new TimingChecker(cluster.scheduler, scenario.kind());
     workload = new Workload(cluster, scenario.kind(), timing, variant);
     retention = new RetentionChecker(cluster, workload::getConsumedOffset);
-    faults = new FaultSchedule(cluster, workload, retention, trace);
+    faults = new FaultSchedule(cluster, workload, retention, timing, trace);
     members = new MemberAdministrator(cluster);
     faultPhase = () -> faults.runFaults(scenario.kind());
   }

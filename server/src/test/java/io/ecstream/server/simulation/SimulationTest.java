@@ -72,6 +72,16 @@ final class SimulationTest {
   }
 
   @Test
+  void keepsEveryPromiseThroughTheLossOfEachZone() throws InterruptedException {
+    runSeeds("0..29", Simulation::createWithZoneLosses);
+  }
+
+  @Test
+  void keepsEveryPromiseInThreeZones() throws InterruptedException {
+    runSeeds("0..19", Simulation::createWithZones);
+  }
+
+  @Test
   void keepsEveryPromiseThroughConsecutiveFailovers() throws InterruptedException {
     runSeeds("0..39", Simulation::createWithConsecutiveFailovers);
   }

@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Checks P5, P8 and the refusals of P7 in simulated time, in the scenarios that promise them. */
+/**
+ * Checks P5, P8, P10 and the refusals of P7 in simulated time, in the scenarios that promise them.
+ */
 final class TimingChecker implements ModelProducer.Listener {
   private static final long MAX_PAUSE_NANOS = 50_000_000;
   private static final long MAX_FAILOVER_NANOS = 1_000_000_000;
@@ -88,7 +90,7 @@ final class TimingChecker implements ModelProducer.Listener {
     if (kind == Kind.PROCESSOR_FAULTS && gapNanos > MAX_PAUSE_NANOS) {
       throw Invariant.OUTPUT_HAS_NO_PAUSE.createViolation(describeGap(progress, gapNanos));
     }
-    if (kind == Kind.FAILOVER && gapNanos > MAX_FAILOVER_NANOS) {
+    if ((kind == Kind.FAILOVER || kind == Kind.ZONE_LOSS) && gapNanos > MAX_FAILOVER_NANOS) {
       throw Invariant.FAILOVER_IS_PROMPT.createViolation(describeGap(progress, gapNanos));
     }
   }
