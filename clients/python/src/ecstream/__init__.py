@@ -10,6 +10,7 @@ from ecstream.admin import (
 from ecstream.config import ClientConfig, TlsFiles
 from ecstream.errors import (
     ClientError,
+    EventsSkippedError,
     InvalidEventError,
     OffsetReleasedError,
     ProducerFencedError,
@@ -26,6 +27,7 @@ __all__ = [
     "ClientConfig",
     "ClientError",
     "Events",
+    "EventsSkippedError",
     "InvalidEventError",
     "Model",
     "OffsetReleasedError",

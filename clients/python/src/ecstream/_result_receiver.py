@@ -10,6 +10,7 @@ import grpc
 from ecstream._pair_reader import Endpoint, PairReader, Session, SinkCall, Status
 from ecstream._result_merger import find_earliest_offset, take_results
 from ecstream._sink_directory import SinkDirectory
+from ecstream._skipped_offsets import find_skip
 from ecstream._stripe_policy import STRIPE_COUNT, StripePolicy
 from ecstream.v1.ecstream_pb2 import SubscribeRequest, SubscribeResponse
 
@@ -126,9 +127,22 @@ class ResultReceiver:
 
     def handle_close(self, endpoint: Endpoint, status: Status, is_retryable: bool) -> None:
         reader, call = self._routes[endpoint]
-        reader.handle_close(call, status, is_retryable)
+        skip = find_skip(status)
+        reader.handle_close(call, status, is_retryable or skip is not None)
+        if skip is not None and (
+            skip.first_offset == self.request.first_offset
+            if self.request.HasField("first_offset")
+            else not call.has_response
+        ):
+            self._session.on_stopped(endpoint.address, status)
         if self.request.stripe_count and status.code == grpc.StatusCode.RESOURCE_EXHAUSTED:
             self._has_refused_stripe = True
+
+    def continue_after_skip(self, end_offset: int) -> None:
+        """Continues after the skipped offsets at which the receiver has stopped."""
+        self.request.first_offset = end_offset
+        self.request.seek = self.request.history_token.end_offset == 0
+        self._restart_readers()
 
     def add_sinks(self, addresses: Sequence[str], now: int) -> None:
         """Asks `addresses` for the pairs if no called sink is reachable, and one is not called.

@@ -8,9 +8,15 @@ from ecstream._node_directory import SinkWatcher
 from ecstream._nodes import Nodes
 from ecstream._pair_reader import Endpoint, Status, is_heartbeat
 from ecstream._result_receiver import ResultReceiver
+from ecstream._skipped_offsets import find_skip
 from ecstream._streaming import Clock, Notification, ResponseReader
 from ecstream._stripe_policy import StripePolicy
-from ecstream.errors import ClientError, OffsetReleasedError, UnknownSubscriptionError
+from ecstream.errors import (
+    ClientError,
+    EventsSkippedError,
+    OffsetReleasedError,
+    UnknownSubscriptionError,
+)
 from ecstream.results import ResultPart
 from ecstream.v1.ecstream_pb2 import SubscribeRequest, SubscribeResponse
 
@@ -33,12 +39,12 @@ class SubscribeSession:
         self._activity = Notification()
         self._readers: dict[Endpoint, ResponseReader[SubscribeResponse]] = {}
         self._read_offsets: dict[Endpoint, int] = {}
-        self._parts: list[ResultPart] = []
+        self._parts: list[ResultPart | EventsSkippedError] = []
         self._failure: ClientError | None = None
         self.receiver.poll(0, is_full=False)
 
-    def receive_parts(self, timeout_seconds: float) -> list[ResultPart]:
-        """Returns the next results, or none within `timeout_seconds`, which is at most a tick."""
+    def receive_parts(self, timeout_seconds: float) -> list[ResultPart | EventsSkippedError]:
+        """Returns the next results and skips, or none within `timeout_seconds`, at most a tick."""
         if self._failure is not None:
             raise self._failure
         self._activity.await_notification(timeout_seconds)
@@ -100,6 +106,10 @@ class SubscribeSession:
             _LOGGER.debug("subscription %r leaves %s", self._subscription, self.problem)
 
     def on_stopped(self, address: str, status: Status) -> None:
+        if skip := find_skip(status):
+            self._parts.append(skip)
+            self.receiver.continue_after_skip(skip.end_offset)
+            return
         self.close()
         if status.code == grpc.StatusCode.NOT_FOUND:
             self._failure = UnknownSubscriptionError(self._subscription)

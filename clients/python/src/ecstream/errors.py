@@ -45,5 +45,18 @@ class UnknownSubscriptionError(ClientError):
         )
 
 
+class EventsSkippedError(ClientError):
+    """The events from `first_offset` up to `end_offset` were lost, and have no results.
+
+    Their streams are unknown, so this is also raised under a stream filter. The subscriber stays
+    open, and its next poll continues at `end_offset`.
+    """
+
+    def __init__(self, message: str, first_offset: int, end_offset: int) -> None:
+        super().__init__(message)
+        self.first_offset = first_offset
+        self.end_offset = end_offset
+
+
 class OffsetReleasedError(ClientError):
     """The requested offset is no longer retained: it was consumed, or the subscription expired."""

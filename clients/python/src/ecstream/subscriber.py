@@ -3,6 +3,7 @@
 import math
 import time
 import weakref
+from collections import deque
 from typing import Self
 
 import grpc
@@ -16,6 +17,7 @@ from ecstream._subscribe_session import SubscribeSession
 from ecstream.config import ClientConfig
 from ecstream.errors import (
     ClientError,
+    EventsSkippedError,
     OffsetReleasedError,
     UnknownOutcomeError,
     UnknownSubscriptionError,
@@ -72,6 +74,8 @@ class Subscriber:
         self._watcher = SinkWatcher(config)
         self._session = SubscribeSession(self._nodes, self._watcher, self._request)
         self._parts: list[ResultPart] = []
+        # What precedes `_parts`: each skip, with the results before it.
+        self._skips: deque[tuple[list[ResultPart], EventsSkippedError]] = deque()
         self._result_count = 0
         self._is_closed = False
         try:
@@ -81,6 +85,8 @@ class Subscriber:
             raise
         weakref.finalize(self, self._watcher.request_stop)
         self._next_offset = self._session.receiver.accepted_offset
+        if self._skips:
+            self._next_offset = min(self._next_offset, self._skips[0][1].first_offset)
         self._history_token = format_token(self._request.history_token)
 
     @property
@@ -102,16 +108,22 @@ class Subscriber:
 
         After `timeout_seconds` it returns fewer, possibly none. While no sink is reachable it keeps
         reconnecting.
+
+        Raises:
+            EventsSkippedError: the next events have no results. The poll before it may return
+                fewer than `min_count` results, and the next one continues after the events.
         """
         self._check_open()
         deadline = time.monotonic() + timeout_seconds
-        if min_count <= 0:
+        if min_count <= 0 and not self._skips:
             self._receive_batches(0)
-        while self._result_count < min_count:
+        while self._result_count < min_count and not self._skips:
             remaining_seconds = max(0.0, deadline - time.monotonic())
             self._receive_batches(min(TICK_SECONDS, remaining_seconds))
             if remaining_seconds == 0:
                 break
+        if self._skips:
+            return self._poll_until_skip()
         results = Results(self._request.first_offset, self._parts)
         history_token = format_token(self._request.history_token)
         # No call may follow, because Python runs signal handlers at calls. The exception of one
@@ -171,11 +183,30 @@ class Subscriber:
         if self._is_closed:
             raise ClientError("the subscriber is closed; open it again")
 
+    def _poll_until_skip(self) -> Results:
+        """Returns the results before the first skip, or raises that if there are none."""
+        parts, skip = self._skips[0]
+        results = Results(skip.first_offset, parts)
+        history_token = format_token(self._request.history_token)
+        # As in `poll`, no call may follow.
+        self._history_token = history_token
+        if parts:
+            self._skips[0] = [], skip
+            self._next_offset = skip.first_offset
+            return results
+        del self._skips[0]
+        self._next_offset = skip.end_offset
+        raise skip
+
     def _receive_batches(self, timeout_seconds: float) -> None:
         try:
-            parts = self._session.receive_parts(timeout_seconds)
-            self._parts += parts
-            self._result_count += sum(part.count_results() for part in parts)
+            for part in self._session.receive_parts(timeout_seconds):
+                if isinstance(part, EventsSkippedError):
+                    self._skips.append((self._parts, part))
+                    self._parts, self._result_count = [], 0
+                else:
+                    self._parts.append(part)
+                    self._result_count += part.count_results()
         except BaseException:
             # An interruption may have dropped received results, which would leave a gap. The flag
             # precedes the call, which a second signal can interrupt.

@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
       StopCommand.class,
       InitCommand.class,
       ReplaceHostCommand.class,
+      SkipLostCommand.class,
       CertificatesCommand.class
     })
 public final class ClusterCommand {}

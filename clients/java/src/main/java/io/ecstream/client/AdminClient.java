@@ -28,9 +28,12 @@ import io.ecstream.protocol.v1.ModelSummary;
 import io.ecstream.protocol.v1.ProducerDescription;
 import io.ecstream.protocol.v1.ResultsGrpc;
 import io.ecstream.protocol.v1.RollBackModelRequest;
+import io.ecstream.protocol.v1.SkipLostEventsRequest;
+import io.ecstream.protocol.v1.SkipLostEventsResponse;
 import io.ecstream.protocol.v1.Subscription;
 import io.ecstream.protocol.v1.UpdateJobRequest;
 import io.grpc.Status;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -41,13 +44,16 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class AdminClient implements AutoCloseable {
   private static final int MAX_CONCURRENT_DELETIONS = 64;
+  private static final long SKIP_HEDGE_DELAY_MILLIS = 5_000;
 
   private final NodeChannels channels;
   private final UnaryCaller caller;
+  private final Duration timeout;
 
   public AdminClient(ClientConfig config) {
     this.channels = new NodeChannels("sink", config.sinkAddresses(), config);
     this.caller = new UnaryCaller(channels, config.timeout(), 0);
+    this.timeout = config.timeout();
     SinkWatcher.startWatching(channels, channels::setNodes);
   }
 
@@ -74,6 +80,21 @@ public final class AdminClient implements AutoCloseable {
         }
       }
     }
+  }
+
+  /**
+   * Gives up the events whose input no node has, so that the later ones are scored. This method
+   * sets {@code token}.
+   *
+   * @throws ClientException if the cluster reports no loss, or a source or sink does not answer
+   */
+  public SkipLostEventsResponse skipLostEvents(SkipLostEventsRequest request)
+      throws InterruptedException {
+    // A concurrent attempt at another sink could be refused while the first one is applied.
+    return new UnaryCaller(channels, timeout, 0, SKIP_HEDGE_DELAY_MILLIS)
+        .callMethod(
+            AdminGrpc.getSkipLostEventsMethod(),
+            request.toBuilder().setToken(UnaryCaller.createToken()).build());
   }
 
   public ListSubscriptionsResponse listSubscriptions() throws InterruptedException {

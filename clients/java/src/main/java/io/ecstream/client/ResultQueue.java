@@ -2,9 +2,12 @@ package io.ecstream.client;
 
 import io.ecstream.client.receiving.ResultReceiver;
 import io.ecstream.protocol.v1.HistoryToken;
+import io.ecstream.protocol.v1.OffsetRange;
 import io.ecstream.protocol.v1.ResultBatch;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -12,10 +15,21 @@ import org.jspecify.annotations.Nullable;
 final class ResultQueue {
   private static final long MAX_BYTES = 16L << 20;
 
-  /** {@code nextOffset} follows {@code batches} and any later results that the filter excludes. */
-  record PolledResults(List<ResultColumns> batches, long nextOffset, HistoryToken historyToken) {}
+  /**
+   * {@code nextOffset} follows {@code batches} and any later results that the filter excludes. With
+   * {@code skippedRange}, there are no batches, and it follows that range.
+   */
+  record PolledResults(
+      List<ResultColumns> batches,
+      long nextOffset,
+      HistoryToken historyToken,
+      @Nullable OffsetRange skippedRange) {}
 
   private final Runnable onSpaceFreed;
+
+  /** What precedes {@code batches}: each skipped range, and the results before it. */
+  private final Queue<PolledResults> earlierResults = new ArrayDeque<>();
+
   private List<ResultColumns> batches = new ArrayList<>();
   private long byteCount;
   private long nextOffset;
@@ -40,6 +54,17 @@ final class ResultQueue {
     }
   }
 
+  synchronized void addSkippedRange(OffsetRange range, HistoryToken token) {
+    if (!batches.isEmpty()) {
+      earlierResults.add(new PolledResults(batches, nextOffset, historyToken, null));
+      batches = new ArrayList<>();
+    }
+    nextOffset = range.getEndOffset();
+    historyToken = token;
+    earlierResults.add(new PolledResults(List.of(), nextOffset, token, range));
+    notifyAll();
+  }
+
   synchronized boolean isFull() {
     return byteCount >= MAX_BYTES;
   }
@@ -53,22 +78,29 @@ final class ResultQueue {
   /** Waits up to {@code timeoutNanos} for a batch, and returns all that are queued. */
   synchronized PolledResults takeBatches(long timeoutNanos) throws InterruptedException {
     long startNanos = System.nanoTime();
-    while (batches.isEmpty()) {
+    while (batches.isEmpty() && earlierResults.isEmpty()) {
       if (failure != null) {
         throw failure;
       }
       long remainingNanos = timeoutNanos - (System.nanoTime() - startNanos);
       if (remainingNanos <= 0) {
-        return new PolledResults(List.of(), nextOffset, historyToken);
+        return new PolledResults(List.of(), nextOffset, historyToken, null);
       }
       TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+    }
+    // The last of the earlier results frees the space if no batches follow it.
+    if (earlierResults.size() > (batches.isEmpty() ? 1 : 0)) {
+      return earlierResults.remove();
     }
     if (isFull() && failure == null) {
       onSpaceFreed.run();
     }
+    byteCount = 0;
+    if (!earlierResults.isEmpty()) {
+      return earlierResults.remove();
+    }
     List<ResultColumns> taken = batches;
     batches = new ArrayList<>();
-    byteCount = 0;
-    return new PolledResults(taken, nextOffset, historyToken);
+    return new PolledResults(taken, nextOffset, historyToken, null);
   }
 }

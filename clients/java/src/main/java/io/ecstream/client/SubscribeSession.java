@@ -3,6 +3,8 @@ package io.ecstream.client;
 import io.ecstream.client.receiving.Endpoint;
 import io.ecstream.client.receiving.ResultReceiver;
 import io.ecstream.client.receiving.StripePolicy;
+import io.ecstream.protocol.SkippedOffsets;
+import io.ecstream.protocol.v1.OffsetRange;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.ResultsGrpc;
 import io.ecstream.protocol.v1.SubscribeRequest;
@@ -15,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -39,6 +42,7 @@ final class SubscribeSession implements ResultReceiver.Transport, ResultReceiver
       new HashMap<>();
   private boolean isStopped;
   private boolean isWatchingSinks;
+  private long firstSkippedOffset = Long.MAX_VALUE;
   private List<String> activeSinks = List.of();
   private volatile boolean isFiltered;
   private volatile long failoverCount;
@@ -148,7 +152,12 @@ final class SubscribeSession implements ResultReceiver.Transport, ResultReceiver
   @Override
   public void onAccepted(SubscribeRequest request, boolean isFiltered) {
     this.isFiltered = isFiltered;
-    acceptance.complete(request);
+    // The receiver is past any skipped offsets at its start, but the subscriber has yet to poll
+    // them.
+    acceptance.complete(
+        request.toBuilder()
+            .setFirstOffset(Math.min(firstSkippedOffset, request.getFirstOffset()))
+            .build());
   }
 
   @Override
@@ -171,6 +180,13 @@ final class SubscribeSession implements ResultReceiver.Transport, ResultReceiver
 
   @Override
   public void onStopped(String address, Status status) {
+    Optional<OffsetRange> skipped = SkippedOffsets.findRange(status);
+    if (skipped.isPresent()) {
+      firstSkippedOffset = Math.min(firstSkippedOffset, skipped.get().getFirstOffset());
+      queue.addSkippedRange(skipped.get(), receiver.getHistoryToken());
+      receiver.continueAfterSkip(skipped.get().getEndOffset());
+      return;
+    }
     String message =
         "%s rejected subscription '%s': %s"
             .formatted(

@@ -109,6 +109,8 @@ public final class Subscriber implements AutoCloseable {
    * Waits up to {@code timeout} for results, and returns all that have arrived. While no sink is
    * reachable it returns empty lists and keeps reconnecting.
    *
+   * @throws EventsSkippedException if the next events have no results. The next poll continues
+   *     after them
    * @throws ClientException if the subscription was deleted, the next offset was released, a
    *     restore has discarded polled results, or every sink belongs to another cluster
    */
@@ -119,6 +121,9 @@ public final class Subscriber implements AutoCloseable {
     if (results.nextOffset() > nextOffset) {
       historyToken = results.historyToken();
       nextOffset = results.nextOffset();
+    }
+    if (results.skippedRange() != null) {
+      throw new EventsSkippedException(results.skippedRange());
     }
     return results.batches();
   }

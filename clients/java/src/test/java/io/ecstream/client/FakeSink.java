@@ -1,6 +1,7 @@
 package io.ecstream.client;
 
 import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.SkippedOffsets;
 import io.ecstream.protocol.v1.ActiveNodes;
 import io.ecstream.protocol.v1.AdminGrpc;
 import io.ecstream.protocol.v1.CommitPositionRequest;
@@ -14,6 +15,7 @@ import io.ecstream.protocol.v1.ImportModelResponse;
 import io.ecstream.protocol.v1.ListSinksRequest;
 import io.ecstream.protocol.v1.ListSubscriptionsRequest;
 import io.ecstream.protocol.v1.ListSubscriptionsResponse;
+import io.ecstream.protocol.v1.OffsetRange;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.ResultsGrpc;
 import io.ecstream.protocol.v1.SubscribeRequest;
@@ -56,6 +58,10 @@ final class FakeSink extends FakeNode {
   volatile long position;
   volatile long retainedOffset;
   volatile long skippedOffset = -1;
+
+  /** The micro-batches that are given up as lost. */
+  volatile List<Long> lostBatches = List.of();
+
   volatile String stream = "Köln";
 
   @Override
@@ -84,6 +90,18 @@ final class FakeSink extends FakeNode {
       ServerCallStreamObserver<SubscribeResponse> responses,
       AtomicLong offset,
       SubscribeRequest request) {
+    long batchNumber = offset.get() / BATCH_EVENTS;
+    if (lostBatches.contains(batchNumber) && !request.getNoticesOnly()) {
+      OffsetRange range =
+          OffsetRange.newBuilder()
+              .setFirstOffset(offset.get())
+              .setEndOffset((batchNumber + 1) * BATCH_EVENTS)
+              .build();
+      if (responses.isReady()) {
+        responses.onError(SkippedOffsets.createStatus(range).asException());
+      }
+      return;
+    }
     var response =
         SubscribeResponse.newBuilder().setIsHealthy(isHealthy).setCreationToken(CREATION_TOKEN);
     if (!pairAddresses.isEmpty()) {

@@ -23,11 +23,14 @@ import io.ecstream.protocol.v1.ListProducersResponse;
 import io.ecstream.protocol.v1.MemberList;
 import io.ecstream.protocol.v1.ProducerDescription;
 import io.ecstream.protocol.v1.RollBackModelRequest;
+import io.ecstream.protocol.v1.SkipLostEventsRequest;
+import io.ecstream.protocol.v1.SkipLostEventsResponse;
 import io.ecstream.protocol.v1.Subscription;
 import io.ecstream.protocol.v1.UpdateJobRequest;
 import io.ecstream.server.admin.ChangeRequests;
 import io.ecstream.server.admin.HistoryRequests;
 import io.ecstream.server.admin.MemberRequests;
+import io.ecstream.server.admin.SkipRequests;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.sink.SinkRequests;
 import io.ecstream.server.sink.SinkRole;
@@ -40,6 +43,7 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
   private final HistoryRequests history;
   private final ChangeRequests changes;
   private final MemberRequests members;
+  private final SkipRequests skips;
 
   public AdminService(Environment environment, SinkRole sink) {
     this.environment = environment;
@@ -47,6 +51,7 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
     history = sink.getHistoryRequests();
     changes = sink.getChangeRequests();
     members = sink.getMemberRequests();
+    skips = sink.getSkipRequests();
   }
 
   @Override
@@ -138,5 +143,12 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
   public void changeMembers(ChangeMembersRequest request, StreamObserver<MemberList> observer) {
     GrpcResponder.forwardCall(
         environment, observer, responder -> members.changeMembers(request, responder));
+  }
+
+  @Override
+  public void skipLostEvents(
+      SkipLostEventsRequest request, StreamObserver<SkipLostEventsResponse> observer) {
+    GrpcResponder.forwardCall(
+        environment, observer, responder -> skips.skipLostEvents(request, responder));
   }
 }

@@ -12,7 +12,7 @@ import io.grpc.Status;
 public record InputLoss(OrderedBatch entry, long endOffset, int sinkPair) {
   /** Names the events, the holders and the remedy. */
   public String describeLoss() {
-    return "the input of the events at offsets %d to %d is lost, and later events may be too: record %s is missing or damaged on all its holders %s; start one of them with its earlier data_directory"
+    return "the input of the events at offsets %d to %d is lost, and later events may be too: record %s is missing or damaged on all its holders %s; start one of them with its earlier data_directory, or give the lost events up with 'ecstream cluster skip-lost'"
         .formatted(
             entry.getFirstOffset(),
             endOffset - 1,

@@ -12,6 +12,7 @@ import io.ecstream.server.wire.SinkPairState;
 import io.micrometer.core.instrument.Gauge;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * </ul>
  *
  * <p>So a silent node never starts a loss. It ends none either: a loss ends only when a node
- * reports a copy, or when the pair passes the micro-batch.
+ * reports a copy, when the pair passes the micro-batch, or at a skip.
  */
 public final class InputLossDetector {
   private static final Logger LOGGER = LoggerFactory.getLogger(InputLossDetector.class);
@@ -66,6 +67,12 @@ public final class InputLossDetector {
     return Optional.ofNullable(loss);
   }
 
+  /** Call when lost input has been skipped. */
+  void clearLoss() {
+    loss = null;
+    startNanosByBatch = Map.of();
+  }
+
   /** Call after each report of this node. */
   void evaluateReports(long nowNanos) {
     currentReports = reports.findCurrentReports(nowNanos);
@@ -98,7 +105,9 @@ public final class InputLossDetector {
     for (CopyReport other : currentReports.values()) {
       OrderedBatch entry = other.getIsStalled() ? findMicroBatch(other.getNextBatch()) : null;
       if (entry != null) {
-        report.putHasInput(entry.getBatch(), holder.getStore().canSupplyRecord(entry.getRecord()));
+        report.putHasInput(
+            entry.getBatch(),
+            !entry.hasSkip() && holder.getStore().canSupplyRecord(entry.getRecord()));
       }
     }
   }
@@ -128,10 +137,17 @@ public final class InputLossDetector {
         .orElse(null);
   }
 
+  /** A skip may have kept only the results of {@code entry}, and any node can have those. */
   private boolean isAbsentOnEveryHolder(OrderedBatch entry) {
-    return entry.getRecord().getHolderIdsList().stream()
-        .map(currentReports::get)
-        .allMatch(report -> report != null && !report.getHasInputOrDefault(entry.getBatch(), true));
+    List<String> holderIds =
+        entry.hasSkip()
+            ? SurveyedNodes.listIds(replica.getState())
+            : entry.getRecord().getHolderIdsList();
+    return !entry.getSkip().getDropsResults()
+        && holderIds.stream()
+            .map(currentReports::get)
+            .allMatch(
+                report -> report != null && !report.getHasInputOrDefault(entry.getBatch(), true));
   }
 
   private boolean hasCopy(long batch) {

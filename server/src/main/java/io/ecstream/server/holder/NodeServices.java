@@ -27,9 +27,8 @@ public final class NodeServices {
   private final MetadataReplica replica;
   private final PayloadHolder holder;
   private final SinkReports sinkReports = new SinkReports();
-  private final Dispatcher dispatcher;
-  private final DispatchLoader loader;
-  private final DispatchPlanner planner;
+  private final Environment nodeEnvironment;
+  private final SurveyResponder surveyResponder;
 
   private final NodeLiveness liveness;
   private final HolderReplacer replacer;
@@ -38,30 +37,24 @@ public final class NodeServices {
   private final CopyReports copyReports;
   private final CopyCounter copyCounter;
   private final InputLossDetector lossDetector;
+  private DispatchStages stages;
 
   public NodeServices(Environment nodeEnvironment, ClusterConfig config, NodeStorage storage) {
     this.storage = storage;
     replica = new MetadataReplica(nodeEnvironment, config, storage.historyLog());
     environment = new HistoryEnvironment(nodeEnvironment, replica);
     holder = new PayloadHolder(environment, replica, storage.payloadLog(), sinkReports);
-    dispatcher =
-        new Dispatcher(environment, config, replica.getJobs(), () -> replica.getState().getOrder());
-    loader = new DispatchLoader(environment, config, replica, holder.getStore(), dispatcher);
-    planner =
-        new DispatchPlanner(
-            environment.getNodeId(),
-            environment.getNetwork(),
-            config,
-            replica,
-            sinkReports,
-            loader);
+    this.nodeEnvironment = nodeEnvironment;
+    stages = createStages(config);
+    surveyResponder = new SurveyResponder(environment.getNetwork(), replica, holder.getStore());
     liveness = new NodeLiveness(environment.getNetwork());
     view = new ClusterView(environment, config);
     copyReports = new CopyReports(environment, replica);
     copyReports.addContributor(holder::describeCopies);
     ProcessorPool.Choice connected =
         new ProcessorPool.Choice(environment.getNetwork()::isConnected, "");
-    copyReports.addContributor(report -> report.setCanDispatch(loader.hasProcessors(connected)));
+    copyReports.addContributor(
+        report -> report.setCanDispatch(stages.loader().hasProcessors(connected)));
     copyCounter = new CopyCounter(environment, replica, view, copyReports);
     lossDetector = new InputLossDetector(environment, replica, holder, copyReports);
     replacer = new HolderReplacer(environment.getNodeId(), view, replica, liveness, copyReports);
@@ -94,6 +87,10 @@ public final class NodeServices {
     return lossDetector;
   }
 
+  public SurveyResponder getSurveyResponder() {
+    return surveyResponder;
+  }
+
   public MetadataReplica getReplica() {
     return replica;
   }
@@ -104,7 +101,7 @@ public final class NodeServices {
 
   /** Returns whether labelled rows wait here for their model. */
   public boolean isUpdateChainBehind() {
-    return dispatcher.isUpdateChainBehind(environment.getNanoTime());
+    return stages.dispatcher().isUpdateChainBehind(environment.getNanoTime());
   }
 
   public SinkReports getSinkReports() {
@@ -137,17 +134,24 @@ public final class NodeServices {
       case REMOVAL_NOTICE -> throw new NodeRemovedException(environment.getNodeId());
       case STORE_RECORD -> holder.handleStoreRecord(senderId, message.getStoreRecord());
       case FETCH_RECORD -> holder.handleFetchRecord(senderId, message.getFetchRecord().getId());
+      case SURVEY_REQUEST -> surveyResponder.handleRequest(senderId, message.getSurveyRequest());
       case SINK_PROGRESS ->
           sinkReports.recordProgress(
               senderId, message.getSinkProgress(), environment.getNanoTime());
       case DISPATCH_REQUEST ->
-          planner.handleRequest(senderId, message.getDispatchRequest(), environment.getNanoTime());
-      case MODEL_VERSIONS -> dispatcher.handleVersions(message.getModelVersions());
-      case HANDOFF -> dispatcher.handleHandoff(message.getHandoff());
+          stages
+              .planner()
+              .handleRequest(senderId, message.getDispatchRequest(), environment.getNanoTime());
+      case MODEL_VERSIONS -> stages.dispatcher().handleVersions(message.getModelVersions());
+      case HANDOFF -> stages.dispatcher().handleHandoff(message.getHandoff());
       case PING -> environment.getNetwork().send(senderId, PeerMonitor.PONG);
       default -> {}
     }
     view.followMembership(replica.getState().getMembers().getMembership());
+    if (stages.skipCount() != replica.getState().getSkips().getHistory().getCount()) {
+      stages = createStages(view.getConfig());
+      lossDetector.clearLoss();
+    }
   }
 
   /**
@@ -156,14 +160,17 @@ public final class NodeServices {
    * @param canWork tells whether the role, if this node is joining, could take work now
    */
   public void poll(BooleanSupplier canWork, long nowNanos) {
+    surveyResponder.poll();
     view.poll(nowNanos);
     reporter.poll(canWork, nowNanos);
     liveness.poll(nowNanos);
     if (storage.payloadLog().isWritable()) {
       replacer.poll(nowNanos);
     }
-    planner.poll(nowNanos);
-    dispatcher.poll(pair -> sinkReports.getPair(pair).getFastest().getNextBatch(), nowNanos);
+    stages.planner().poll(nowNanos);
+    stages
+        .dispatcher()
+        .poll(pair -> sinkReports.getPair(pair).getFastest().getNextBatch(), nowNanos);
 
     replica.poll(nowNanos);
     holder.poll(nowNanos);
@@ -177,8 +184,13 @@ public final class NodeServices {
     storage.poll();
   }
 
+  private DispatchStages createStages(ClusterConfig config) {
+    return DispatchStages.createStages(
+        nodeEnvironment, config, replica, holder.getStore(), sinkReports);
+  }
+
   private void replaceConfig(ClusterConfig config) {
-    loader.replaceConfig(config);
+    stages.loader().replaceConfig(config);
     List<NodeConfig> peers = CopyPlacement.listPeers(config, environment.getNodeId());
     liveness.replaceNodes(peers, environment.getNanoTime());
     copyReports.replacePeers(

@@ -3,6 +3,7 @@ package io.ecstream.server.metadata;
 import io.ecstream.protocol.v1.ChangeKind;
 import io.ecstream.server.wire.AddHolder;
 import io.ecstream.server.wire.Checkpoint;
+import io.ecstream.server.wire.MarkedEntries;
 import io.ecstream.server.wire.MetadataLimits;
 import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.OrderedBatch;
@@ -152,6 +153,23 @@ public final class BatchOrder {
           return batch.toBuilder().setRecord(record).build();
         });
     return Outcome.APPLIED;
+  }
+
+  /** Sets the {@link OrderedBatch#getSkip} of retained entries, which then need no input. */
+  void markEntries(MarkedEntries marked) {
+    for (long number = marked.getFirstBatch(); number < marked.getEndBatch(); number++) {
+      OrderedBatch.Builder builder =
+          getBatch(number).toBuilder().setSkip(marked.getSkip()).clearLabelledCount();
+      if (builder.hasRecord()) {
+        builder.getRecordBuilder().clearHolderIds();
+      }
+      OrderedBatch batch = builder.build();
+      batches.set(Math.toIntExact(number - checkpoint.getNextBatch()), batch);
+      if (batch.hasRecord() && isLastOfRun(batch)) {
+        retainedRecords.put(batch.getRecord().getId(), batch.getRecord());
+      }
+    }
+    holderAdditionCount++;
   }
 
   /** Releases every entry before {@code candidate}, if that is newer than the checkpoint. */

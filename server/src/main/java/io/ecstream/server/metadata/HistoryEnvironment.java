@@ -13,8 +13,22 @@ public final class HistoryEnvironment implements Environment {
   private final Network network;
 
   public HistoryEnvironment(Environment environment, MetadataReplica replica) {
+    this(environment, new HistoryNetwork(environment.getNetwork(), replica));
+  }
+
+  private HistoryEnvironment(Environment environment, Network network) {
     this.environment = environment;
-    network = new HistoryNetwork(environment.getNetwork(), replica);
+    this.network = network;
+  }
+
+  /**
+   * Returns an environment that sends nothing after the next skip of lost input. A worker that
+   * started before the skip would otherwise send its model as one of the new segment.
+   */
+  public static Environment createUntilNextSkip(Environment environment, MetadataReplica replica) {
+    int skipCount = replica.getSegmentPosition().getSkipCount();
+    return new HistoryEnvironment(
+        environment, new HistoryNetwork(environment.getNetwork(), replica, skipCount));
   }
 
   @Override

@@ -12,7 +12,8 @@ import java.util.function.BiConsumer;
  * node that ran through a restore uses the same micro-batch numbers and offsets for other data.
  *
  * <p>An unknown segment is either discarded or newer than the replica's last, so such a message is
- * deferred until the replica's next segment.
+ * deferred until the replica's next segment. So is one with another skip count, whose models may
+ * differ; see {@link SkipHistory}.
  */
 public final class HistoryFilter {
   private static final int MESSAGE_OVERHEAD_BYTES = 1024;
@@ -44,8 +45,9 @@ public final class HistoryFilter {
       return;
     }
     long previousToken = getSegmentToken();
+    int previousSkipCount = getSkipCount();
     handler.accept(senderId, message);
-    if (getSegmentToken() != previousToken) {
+    if (getSegmentToken() != previousToken || getSkipCount() != previousSkipCount) {
       List<DeferredMessage> messages = List.copyOf(deferredMessages);
       deferredMessages.clear();
       deferredBytes = 0;
@@ -57,10 +59,15 @@ public final class HistoryFilter {
     MetadataState state = replica.getState();
     HistoryPosition position = message.getHistoryPosition();
     return !message.hasHistoryPosition()
-        || position.getSegmentToken() == getSegmentToken()
-        || state.getLineage().containsPosition(position, state.getAppliedCount())
+        || (position.getSkipCount() == getSkipCount()
+            && (position.getSegmentToken() == getSegmentToken()
+                || state.getLineage().containsPosition(position, state.getAppliedCount())))
         // A holder without metadata only reports the micro-batches as missing.
         || (message.hasDispatchRequest() && !replica.isDefinitionVerified());
+  }
+
+  private int getSkipCount() {
+    return replica.getState().getSkips().getHistory().getCount();
   }
 
   private long getSegmentToken() {

@@ -2,6 +2,7 @@ package io.ecstream.server.metadata;
 
 import io.ecstream.config.NodeConfig;
 import io.ecstream.server.runtime.Network;
+import io.ecstream.server.wire.HistoryPosition;
 import io.ecstream.server.wire.NodeMessage;
 import java.util.List;
 import java.util.Set;
@@ -9,10 +10,21 @@ import java.util.Set;
 /**
  * Adds the replica's position, for the receiver's {@link HistoryFilter}, to the messages whose
  * content can enter a result.
+ *
+ * @param maxSkipCount once the replica has applied more skips, nothing is sent
  */
-record HistoryNetwork(Network network, MetadataReplica replica) implements Network {
+record HistoryNetwork(Network network, MetadataReplica replica, int maxSkipCount)
+    implements Network {
+  HistoryNetwork(Network network, MetadataReplica replica) {
+    this(network, replica, Integer.MAX_VALUE);
+  }
+
   @Override
   public boolean send(String nodeId, NodeMessage message) {
+    HistoryPosition position = replica.getSegmentPosition();
+    if (position.getSkipCount() > maxSkipCount) {
+      return false;
+    }
     return network.send(
         nodeId,
         switch (message.getKindCase()) {
@@ -23,7 +35,7 @@ record HistoryNetwork(Network network, MetadataReplica replica) implements Netwo
               TRAINED_MODELS,
               RESULT_SHIPMENT,
               FETCHED_RESULTS ->
-              message.toBuilder().setHistoryPosition(replica.getSegmentPosition()).build();
+              message.toBuilder().setHistoryPosition(position).build();
           default -> message;
         });
   }

@@ -105,7 +105,7 @@ public final class MetadataReplica {
     return state;
   }
 
-  /** Returns the state's entry count and last segment token. Thread-safe. */
+  /** Returns the state's entry count, last segment token and skip count. Thread-safe. */
   HistoryPosition getSegmentPosition() {
     return segmentPosition;
   }
@@ -257,6 +257,7 @@ public final class MetadataReplica {
         HistoryPosition.newBuilder()
             .setEntryCount(state.getAppliedCount())
             .setSegmentToken(state.getLineage().getLastSegment().getToken())
+            .setSkipCount(state.getSkips().getHistory().getCount())
             .build();
   }
 

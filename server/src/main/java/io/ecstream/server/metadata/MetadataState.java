@@ -55,6 +55,7 @@ public final class MetadataState {
   private final ModelChanges changes;
   private final ModelHistory modelHistory;
   private final Lineage lineage;
+  private final SkipTable skips;
   private ClusterDefinition definition;
   private long appliedCount;
   private long historyHash;
@@ -76,6 +77,7 @@ public final class MetadataState {
     changes = new ModelChanges(snapshot, order, jobs);
     modelHistory = new ModelHistory(snapshot, jobs);
     lineage = new Lineage(snapshot);
+    skips = new SkipTable(snapshot);
     definition = snapshot.getDefinition();
     appliedCount = snapshot.getAppliedCount();
     historyHash = snapshot.getHistoryHash();
@@ -102,6 +104,7 @@ public final class MetadataState {
     changes.writeSnapshot(snapshot);
     modelHistory.writeSnapshot(snapshot);
     lineage.writeSnapshot(snapshot);
+    skips.writeSnapshot(snapshot);
     return snapshot.build();
   }
 
@@ -139,7 +142,11 @@ public final class MetadataState {
    * segment.
    */
   public OptionalLong findResultToken(long endOffset) {
-    return findToken(LineageSegment::getFirstOffset, endOffset, order.getNextOffset());
+    OptionalLong token =
+        findToken(LineageSegment::getFirstOffset, endOffset, order.getNextOffset());
+    return token.isEmpty()
+        ? token
+        : OptionalLong.of(skips.getHistory().extendToken(token.getAsLong(), endOffset));
   }
 
   /** Like {@link #findResultToken}, for the micro-batches and changes below {@code endBatch}. */
@@ -185,6 +192,10 @@ public final class MetadataState {
 
   public BatchOrder getOrder() {
     return order;
+  }
+
+  public SkipTable getSkips() {
+    return skips;
   }
 
   public SinkPairTable getSinkPairs() {
@@ -312,6 +323,7 @@ public final class MetadataState {
       definition = definition.toBuilder().setFormatVersion(version).build();
       sinkPairs.initializePairs(request.getDefinition().getSinkIdsList(), order.getNextOffset());
       new MemberChanges(this).recordStart(nodeId, request.getMembersList());
+      skips.cancelSurvey();
       sessions.openSession(nodeId, request.getToken(), request.getMaxResultIndexBytes());
     }
   }
@@ -359,6 +371,8 @@ public final class MetadataState {
               : order.addHolder(nodeId, command.getAddHolder());
       case CHANGE_MEMBERS -> new MemberChanges(this).changeMembers(command.getChangeMembers());
       case MEMBER_REPORT -> new MemberChanges(this).applyReport(nodeId, command.getMemberReport());
+      case SKIP_INPUT ->
+          skips.applyStep(command.getSkipInput(), order, subscriptions.getRetainedOffset());
       case READ_BARRIER -> Outcome.APPLIED;
       case KIND_NOT_SET ->
           throw new FatalNodeException(

@@ -136,7 +136,7 @@ final class FilteredFeeds {
     }
     if (status.isOk()) {
       feed.nextOffset = Math.max(feed.nextOffset, store.getStartOffset());
-      errors.findError(feed.nextOffset).ifPresent(feed.stream::close);
+      errors.findError(feed.sentOffset, feed.nextOffset).ifPresent(feed.stream::close);
     } else {
       feed.stream.close(status);
     }

@@ -21,6 +21,7 @@ import io.ecstream.server.wire.FetchedResults;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.ReportSinkProgress;
 import io.ecstream.server.wire.SinkPairState;
+import io.ecstream.server.wire.SurveyAnswer;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -95,7 +96,14 @@ final class PairBackup {
     report.putSyncedOffsets(sinkPair, store.getSyncedOffset());
   }
 
+  void describeResults(SurveyAnswer.Builder answer) {
+    followSkips();
+    store.describeResults(
+        answer, sinkPair, replica.getState().getOrder().getCheckpoint().getNextOffset());
+  }
+
   void handleRequest(String senderId, FetchResults request) {
+    followSkips();
     fetchHandler.handleRequest(senderId, request);
   }
 
@@ -106,6 +114,7 @@ final class PairBackup {
 
   void poll(SinkPairState pair, ClusterConfig config, long nowNanos) {
     MetadataState state = replica.getState();
+    followSkips();
     store.setOffsetRange(pair.getFirstOffset(), state.getOrder().getNextOffset());
     store.poll(state.getSubscriptions().getRetainedOffset(), nowNanos);
     long checkpointOffset =
@@ -123,6 +132,10 @@ final class PairBackup {
       long endOffset = SinkPairTable.limitOffset(pair, state.getSyncedOffset(sinkId, sinkPair));
       fetchNextGap(sinkId, checkpointOffset, endOffset, nowNanos);
     }
+  }
+
+  private void followSkips() {
+    store.followSkips(replica.getState().getSkips().getHistory());
   }
 
   private void setSink(@Nullable String newSinkId, long nowNanos) {
@@ -168,6 +181,7 @@ final class PairBackup {
   }
 
   void handleFetchedResults(FetchedResults fetched) {
+    followSkips();
     long nowNanos = environment.getNanoTime();
     fetched.getBatchesList().forEach(batch -> store.addResults(batch, nowNanos));
     fetchTimeout.recordAnswer(fetched, nowNanos);

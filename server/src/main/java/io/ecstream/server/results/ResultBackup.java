@@ -39,6 +39,10 @@ public final class ResultBackup {
         .forEach(
             (sinkPair, records) -> backupsByPair.put(sinkPair, createBackup(sinkPair, records)));
     services.getCopyReports().addContributor(this::describeCopies);
+    services
+        .getSurveyResponder()
+        .addContributor(
+            answer -> backupsByPair.values().forEach(backup -> backup.describeResults(answer)));
     Gauge.builder("ecstream.source.missing.results", () -> missingCount)
         .description(
             "Offsets from this source's first gap to the checkpoint, while it copies results")

@@ -10,6 +10,10 @@ final class ResultEntry {
   final long firstOffset;
   final long endOffset;
   final long chargedBytes;
+
+  /** See {@link ResultKey#skipCount}. */
+  final int skipCount;
+
   long queuedNanos;
 
   /** Exactly one of these two is set while the entry is in the store. */
@@ -17,7 +21,8 @@ final class ResultEntry {
 
   @Nullable StoredRecord stored;
 
-  ResultEntry(long firstOffset, long endOffset, int valueBytes) {
+  ResultEntry(long firstOffset, long endOffset, int valueBytes, int skipCount) {
+    this.skipCount = skipCount;
     this.firstOffset = firstOffset;
     this.endOffset = endOffset;
     chargedBytes = BacklogCharge.computeRecordCharge(valueBytes);

@@ -1,11 +1,14 @@
 package io.ecstream.server.results;
 
 import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.v1.OffsetRange;
 import io.ecstream.protocol.v1.ResultBatch;
+import io.ecstream.server.metadata.SkipHistory;
 import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.storage.RecordLog;
 import io.ecstream.server.storage.RecordLog.StoredRecord;
 import io.ecstream.server.storage.Scrubber;
+import io.ecstream.server.wire.SurveyAnswer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -45,6 +48,7 @@ public final class ResultStore {
 
   private ObjLongConsumer<ResultBatch> resultListener = (_, _) -> {};
 
+  private SkipHistory skips = SkipHistory.EMPTY;
   private long startOffset;
   private long orderedOffset;
   private long retainedOffset;
@@ -91,15 +95,54 @@ public final class ResultStore {
   }
 
   /**
-   * Returns the end of what subscribers may read. Results can arrive before their commit does, and
-   * with it the change of the sink pairs that a subscriber must learn first.
+   * Returns the end of what a subscriber at {@code offset} may read. Results can arrive before
+   * their commit does, and with it the change of the sink pairs that a subscriber must learn first.
+   * Skipped events have placeholders, which a subscriber must not pass unaware.
    */
-  long getOrderedOffset() {
-    return orderedOffset;
+  long findReadEndOffset(long offset) {
+    OffsetRange skipped = skips.findNextRange(offset);
+    return skipped == null ? orderedOffset : skipped.getFirstOffset();
   }
 
   boolean isOffsetReadable(long offset) {
-    return offset < orderedOffset && containsOffset(offset);
+    return offset < findReadEndOffset(offset) && containsOffset(offset);
+  }
+
+  SkipHistory getSkips() {
+    return skips;
+  }
+
+  /**
+   * Removes the results that a skip has changed. Only a disk that was absent during that skip has
+   * any. Call before any other method whenever the replica may have applied a skip.
+   */
+  public void followSkips(SkipHistory newSkips) {
+    if (newSkips.getCount() == skips.getCount()) {
+      return;
+    }
+    skips = newSkips;
+    for (ResultEntry entry : entries.values().stream().filter(this::isOutdated).toList()) {
+      entries.remove(entry.firstOffset);
+      writer.releaseEntry(entry);
+      completeOffset = Math.min(completeOffset, entry.firstOffset);
+      syncedOffset = Math.min(syncedOffset, entry.firstOffset);
+    }
+  }
+
+  /** Adds the stored offsets from {@code firstOffset} on, as those of {@code sinkPair}. */
+  public void describeResults(SurveyAnswer.Builder answer, int sinkPair, long firstOffset) {
+    OffsetRange.Builder range = null;
+    for (ResultEntry entry : entries.tailMap(firstOffset).values()) {
+      if (range == null || range.getEndOffset() != entry.firstOffset) {
+        range =
+            answer
+                .addResultsBuilder()
+                .setSinkPair(sinkPair)
+                .getRangeBuilder()
+                .setFirstOffset(entry.firstOffset);
+      }
+      range.setEndOffset(entry.endOffset);
+    }
   }
 
   /** {@code listener} also gets placeholders. */
@@ -174,7 +217,11 @@ public final class ResultStore {
   public void addResults(ResultBatch batch, long nowNanos) {
     resultListener.accept(batch, nowNanos);
     ResultEntry entry =
-        new ResultEntry(batch.getFirstOffset(), getEndOffset(batch), batch.getSerializedSize());
+        new ResultEntry(
+            batch.getFirstOffset(),
+            getEndOffset(batch),
+            batch.getSerializedSize(),
+            skips.getCount());
     if (entry.endOffset > retainedOffset && entries.putIfAbsent(entry.firstOffset, entry) == null) {
       writer.queueEntry(entry, batch, nowNanos);
     }
@@ -246,12 +293,29 @@ public final class ResultStore {
         .iterator();
   }
 
-  /** Returns false if the results of {@code stored} are already here. */
+  private boolean isOutdated(ResultEntry entry) {
+    return skips.changesResults(entry.skipCount, entry.endOffset);
+  }
+
+  /**
+   * Returns false if the results of {@code stored} are already here, or a skip has changed them.
+   */
   private boolean tryAddRecord(StoredRecord stored) {
     ResultKey key = ResultKey.parseKey(stored.getKey());
-    ResultEntry entry = new ResultEntry(key.firstOffset(), key.endOffset(), stored.getValueBytes());
+    ResultEntry entry =
+        new ResultEntry(
+            key.firstOffset(), key.endOffset(), stored.getValueBytes(), key.skipCount());
     entry.stored = stored;
-    return entries.putIfAbsent(entry.firstOffset, entry) == null;
+    // A released record from before a skip can be recovered beside its replacement.
+    ResultEntry existing = entries.get(entry.firstOffset);
+    if (isOutdated(entry) || (existing != null && existing.skipCount >= entry.skipCount)) {
+      return false;
+    }
+    if (existing != null) {
+      writer.releaseEntry(existing);
+    }
+    entries.put(entry.firstOffset, entry);
+    return true;
   }
 
   private void readEntry(ResultEntry entry, Consumer<@Nullable ResultBatch> completion) {

@@ -86,7 +86,8 @@ final class ResultWriter {
   private void writeEntry(ResultEntry entry, ByteString value) {
     writingBytes += entry.chargedBytes;
     log.append(
-        new ResultKey(entry.firstOffset, entry.endOffset, getSinkPair.getAsInt()).toBytes(),
+        new ResultKey(entry.firstOffset, entry.endOffset, getSinkPair.getAsInt(), entry.skipCount)
+            .toBytes(),
         value,
         stored -> {
           writingBytes -= entry.chargedBytes;

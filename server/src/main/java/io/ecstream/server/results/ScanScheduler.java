@@ -51,7 +51,7 @@ final class ScanScheduler {
       first.isScanning = true;
       store.readResults(
           first.nextOffset,
-          store.getOrderedOffset(),
+          store.findReadEndOffset(first.nextOffset),
           batches -> {
             first.isScanning = false;
             scanBatches(

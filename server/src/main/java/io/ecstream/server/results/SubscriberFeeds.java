@@ -122,7 +122,7 @@ final class SubscriberFeeds {
       } else {
         feed.endOffset = endOffset;
         sendResults(feed);
-        errors.findError(feed.nextOffset).ifPresent(feed.stream::close);
+        errors.findError(feed.sentOffset, feed.nextOffset).ifPresent(feed.stream::close);
       }
       if (feed.stream.isReady()
           && (isMarkDue(feed, nowNanos) || feed.heartbeatInterval.tryRestart(nowNanos))) {
@@ -147,19 +147,19 @@ final class SubscriberFeeds {
   }
 
   private void sendResults(Feed feed) {
-    long orderedOffset = store.getOrderedOffset();
     while (!feed.isReading && feed.stream.isReady()) {
+      long readEndOffset = store.findReadEndOffset(feed.nextOffset);
       feed.nextOffset =
           store.skipBatches(
               feed.nextOffset,
-              offset -> offset < orderedOffset && !feed.stripe.containsBatch(offset));
+              offset -> offset < readEndOffset && !feed.stripe.containsBatch(offset));
       if (!store.isOffsetReadable(feed.nextOffset)) {
         return;
       }
       feed.isReading = true;
       store.readResults(
           feed.nextOffset,
-          Math.min(orderedOffset, feed.stripe.findBlockEnd(feed.nextOffset)),
+          Math.min(readEndOffset, feed.stripe.findBlockEnd(feed.nextOffset)),
           feed.sizeLimit.getMaxBytes(),
           batches -> encodeBatches(feed, batches));
     }

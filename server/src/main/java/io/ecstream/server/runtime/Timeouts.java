@@ -190,5 +190,10 @@ public final class Timeouts {
   /** Exceeds the age of any current copy report, so that no outdated one can confirm a loss. */
   public static final long INPUT_LOSS_TIMEOUT_NANOS = 2 * LIVENESS_TIMEOUT_NANOS;
 
+  public static final long SURVEY_RETRY_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+
+  /** For the answers to a survey. After twice this time, any sink cancels the survey. */
+  public static final long SURVEY_TIMEOUT_NANOS = MILLISECONDS.toNanos(3000);
+
   private Timeouts() {}
 }

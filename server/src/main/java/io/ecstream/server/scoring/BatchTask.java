@@ -39,7 +39,7 @@ final class BatchTask {
   /** See {@code BatchMemory}. */
   final long memoryBytes;
 
-  /** Whether another pair decodes the micro-batch, so that only its update is needed here. */
+  /** Whether another pair decodes the micro-batch or it is skipped, so that this sink does not. */
   final boolean isForeign;
 
   final TaskTimes times;
@@ -144,6 +144,10 @@ final class BatchTask {
 
   @Nullable Model findScoringModel() {
     return scoringModel;
+  }
+
+  boolean hasNextModel() {
+    return nextModel != null;
   }
 
   Model getNextModel() {
@@ -265,7 +269,7 @@ final class BatchTask {
   void setNextModel(Model model) {
     long expectedVersion = Objects.requireNonNull(scoringModel).getVersion() + (isUpdate() ? 1 : 0);
     Preconditions.checkState(
-        model.getVersion() == expectedVersion,
+        model.getVersion() == expectedVersion || entry.hasSkip(),
         "the model after a micro-batch has version %s, expected %s",
         model.getVersion(),
         expectedVersion);

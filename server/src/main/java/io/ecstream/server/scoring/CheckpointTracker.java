@@ -31,7 +31,8 @@ final class CheckpointTracker {
   }
 
   void recordFinishedTask(BatchTask task) {
-    if (task.entry.hasRecord()) {
+    // The models around a marked change may lack updates that their version numbers include.
+    if (task.entry.hasRecord() || task.entry.hasSkip()) {
       lastTask = task;
       return;
     }

@@ -1,5 +1,7 @@
 package io.ecstream.server.scoring;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.core.coding.ErasureCode;
@@ -19,11 +21,13 @@ import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.PieceReplies;
 import io.ecstream.server.wire.ResultShipment;
 import io.ecstream.server.wire.SinkProgress;
+import io.ecstream.server.wire.SurveyAnswer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 
 /**
  * Turns the committed order into results, from a checkpoint on. A bounded window of micro-batches
@@ -33,6 +37,9 @@ import java.util.TreeMap;
  * discard it at any time.
  */
 public final class ScoringPipeline {
+  /** Keeps a plan that has all of them within one command. */
+  private static final int MAX_SURVEY_MODEL_BYTES = 1 << 20;
+
   private final Environment environment;
   private final ErasureCode code;
   private final JobCatalog jobs;
@@ -44,6 +51,7 @@ public final class ScoringPipeline {
   private final AttemptSender sender;
   private final HedgeControl hedgeControl;
   private final PairView pairs;
+  private final LongPredicate isResultMissing;
   private final ForeignUpdateFetcher foreignUpdates;
   private final UpdateChain chain;
   private final ResultDecoder decoder;
@@ -62,13 +70,16 @@ public final class ScoringPipeline {
   private long windowBytes;
   private long holderAdditionCount;
 
+  /** {@code isResultMissing} accepts the retained offsets that the owner has not stored. */
   public ScoringPipeline(
       Environment environment,
       ClusterConfig config,
       PeerMonitor peers,
       JobCatalog jobs,
       PairView pairs,
+      LongPredicate isResultMissing,
       Checkpoint start) {
+    this.isResultMissing = isResultMissing;
     this.pairs = pairs;
     foreignUpdates = new ForeignUpdateFetcher(environment.getNetwork(), peers, pairs);
     this.environment = environment;
@@ -143,6 +154,24 @@ public final class ScoringPipeline {
     hedgeControl.recordSkip(nowNanos);
   }
 
+  /** Adds the last model that the chain has computed in each run of the window, oldest first. */
+  public void describeModels(SurveyAnswer.Builder answer) {
+    long byteCount = 0;
+    for (BatchTask task : window.values()) {
+      if (!task.hasNextModel() || byteCount > MAX_SURVEY_MODEL_BYTES) {
+        return;
+      }
+      BatchTask next = window.get(task.entry.getBatch() + 1);
+      if (next == null
+          || !next.hasNextModel()
+          || !next.entry.getRecord().getId().equals(task.entry.getRecord().getId())) {
+        ByteString model = UnsafeByteOperations.unsafeWrap(task.getNextModel().toBytes());
+        answer.putModels(task.entry.getBatch() + 1, model);
+        byteCount += model.size();
+      }
+    }
+  }
+
   /** Takes a message from a holder. */
   public void handleMessage(String senderId, NodeMessage message) {
     switch (message.getKindCase()) {
@@ -206,7 +235,7 @@ public final class ScoringPipeline {
       BatchTask task =
           new BatchTask(
               entry,
-              entry.hasRecord() && entry.getSinkPair() != pairs.getNumber(),
+              entry.hasRecord() && (entry.getSinkPair() != pairs.getNumber() || entry.hasSkip()),
               memory.computeWindowBytes(entry, pairs.getNumber()),
               code,
               commitNanosByEndBatch.firstEntry().getValue());
@@ -251,10 +280,25 @@ public final class ScoringPipeline {
     }
   }
 
+  /** Results that a skip has kept cannot be computed, so the owner must fetch them. */
+  private boolean canReturnTask(BatchTask task) {
+    OrderedBatch entry = task.entry;
+    return task.isFinished()
+        && !(keepsOwnResults(entry)
+            && isResultMissing.test(entry.getFirstOffset() + entry.getEventCount() - 1));
+  }
+
+  private boolean keepsOwnResults(OrderedBatch entry) {
+    return entry.hasSkip()
+        && entry.hasRecord()
+        && !entry.getSkip().getDropsResults()
+        && entry.getSinkPair() == pairs.getNumber();
+  }
+
   private Optional<ResultShipment> takeFinishedResults(BatchOrder order, long nowNanos) {
     ResultShipment.Builder shipment = ResultShipment.newBuilder();
     BatchTask lastTask = null;
-    while (!window.isEmpty() && window.firstEntry().getValue().isFinished()) {
+    while (!window.isEmpty() && canReturnTask(window.firstEntry().getValue())) {
       lastTask = window.pollFirstEntry().getValue();
       windowBytes -= lastTask.memoryBytes;
       checkpoints.recordFinishedTask(lastTask);
@@ -263,7 +307,7 @@ public final class ScoringPipeline {
       if (results != null) {
         shipment.addBatches(results);
         lastTask.times.recordStageTimes(stages, nowNanos);
-      } else if (lastTask.isForeign) {
+      } else if (lastTask.isForeign && !keepsOwnResults(lastTask.entry)) {
         shipment
             .addBatchesBuilder()
             .setFirstOffset(lastTask.entry.getFirstOffset())

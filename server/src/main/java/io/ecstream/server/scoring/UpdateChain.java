@@ -7,6 +7,7 @@ import io.ecstream.core.model.Model;
 import io.ecstream.protocol.CoefficientArrays;
 import io.ecstream.protocol.v1.ChangeKind;
 import io.ecstream.server.payload.Rows;
+import io.ecstream.server.wire.EntrySkip;
 import io.ecstream.server.wire.PackedRows;
 import io.ecstream.server.wire.PieceReply;
 import java.util.ArrayDeque;
@@ -74,8 +75,17 @@ final class UpdateChain {
         model = nextModel;
         pendingUpdateCount--;
       }
+      if (task.entry.hasSkip()) {
+        model = applySkip(task.entry.getSkip());
+      }
       tasks.removeFirst().setNextModel(model);
     }
+  }
+
+  private Model applySkip(EntrySkip skip) {
+    return skip.getNextModel().isEmpty()
+        ? model.withVersion(model.getVersion() + skip.getVersionIncrement())
+        : Model.fromBytes(skip.getNextModel().asReadOnlyByteBuffer());
   }
 
   private @Nullable Model tryComputeUpdate(BatchTask task) {

@@ -10,6 +10,7 @@ import io.ecstream.config.NodeRole;
 import io.ecstream.server.holder.NodeServices;
 import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.metadata.MetadataReplica;
+import io.ecstream.server.metadata.SkipHistory;
 import io.ecstream.server.results.ResultChecksums;
 import io.ecstream.server.results.ResultStore;
 import io.ecstream.server.runtime.Environment;
@@ -18,9 +19,12 @@ import io.ecstream.server.scoring.ScoringPipeline;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.ResultShipment;
+import io.ecstream.server.wire.SavedModel;
 import io.ecstream.server.wire.SinkProgress;
+import io.ecstream.server.wire.SurveyAnswer;
 import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.stream.Collectors;
@@ -52,6 +56,10 @@ final class ResultProducer {
   private Checkpoint checkpoint = Checkpoint.getDefaultInstance();
 
   private Checkpoint peerCheckpoint = Checkpoint.getDefaultInstance();
+
+  /** The highest checkpoint from which this sink has returned to recompute results. */
+  private Checkpoint abandonedCheckpoint = Checkpoint.getDefaultInstance();
+
   private SinkProgress report = SinkProgress.getDefaultInstance();
   private long reportNanos;
   private long periodStartNanos;
@@ -59,6 +67,7 @@ final class ResultProducer {
   private long peerNextBatch;
   private long peerProgressNanos;
   private boolean hasPolled;
+  private int skipCount;
 
   ResultProducer(
       Environment environment,
@@ -94,7 +103,44 @@ final class ResultProducer {
 
   /** Returns the end of the results that either sink is known to have computed. */
   long getComputedOffset() {
-    return Math.max(checkpoint.getNextOffset(), peerCheckpoint.getNextOffset());
+    BatchOrder order = services.getReplica().getState().getOrder();
+    // The results that a skip has kept were computed before it.
+    boolean isAtSkip =
+        skipCount > 0
+            && checkpoint.getNextBatch() >= order.getCheckpoint().getNextBatch()
+            && checkpoint.getNextBatch() < order.getNextBatch()
+            && order.getBatch(checkpoint.getNextBatch()).hasSkip();
+    return Math.max(
+        checkpoint.getNextOffset()
+            + (isAtSkip ? order.getBatch(checkpoint.getNextBatch()).getEventCount() : 0),
+        peerCheckpoint.getNextOffset());
+  }
+
+  /**
+   * Discards the micro-batches in flight at a skip. A skip never changes a sink's own checkpoint.
+   */
+  void followSkips(SkipHistory skips) {
+    store.followSkips(skips);
+    if (skipCount != skips.getCount()) {
+      skipCount = skips.getCount();
+      peerCheckpoint = Checkpoint.getDefaultInstance();
+      pipeline = createPipeline();
+    }
+  }
+
+  void describeProgress(SurveyAnswer.Builder answer) {
+    long firstOffset = services.getReplica().getState().getOrder().getCheckpoint().getNextOffset();
+    store.describeResults(answer, pair.getNumber(), firstOffset);
+    pipeline.describeModels(answer);
+    for (SavedModel saved : checkpoint.getChangeModelsList()) {
+      answer.putModels(saved.getState().getNextBatch(), saved.getState().getModel());
+    }
+    for (Checkpoint state : List.of(checkpoint, abandonedCheckpoint, peerCheckpoint)) {
+      answer.putModels(state.getNextBatch(), state.getModel());
+    }
+    answer
+        .setNextBatch(checkpoint.getNextBatch())
+        .setMaxNextBatch(Math.max(checkpoint.getNextBatch(), abandonedCheckpoint.getNextBatch()));
   }
 
   boolean isStalled(long nowNanos) {
@@ -125,7 +171,9 @@ final class ResultProducer {
             : null;
     boolean mayRequest = peer == null || !isPeerAdvancingAhead(peer, nowNanos);
     Optional<ResultShipment> finished =
-        pipeline.poll(order, store.hasCapacity(), mayRequest, nowNanos);
+        isSurveyOpen()
+            ? Optional.empty()
+            : pipeline.poll(order, store.hasCapacity(), mayRequest, nowNanos);
     finished.ifPresent(shipment -> storeResults(shipment, nowNanos));
     credit.setPairCount(pair.countActivePairs());
     credit.setOrderStale(freshness.checkStale(nowNanos));
@@ -190,9 +238,20 @@ final class ResultProducer {
         .forEach(holderId -> environment.getNetwork().send(holderId, message));
   }
 
+  /** The checkpoint must not advance after this sink has answered a survey. */
+  private boolean isSurveyOpen() {
+    return services.getReplica().getState().getSkips().findSurvey() != null;
+  }
+
   private ScoringPipeline createPipeline() {
     return new ScoringPipeline(
-        environment, config, peers, services.getReplica().getJobs(), pair, checkpoint);
+        environment,
+        config,
+        peers,
+        services.getReplica().getJobs(),
+        pair,
+        store::isOffsetMissing,
+        checkpoint);
   }
 
   private void storeResults(ResultShipment shipment, long nowNanos) {
@@ -230,11 +289,15 @@ final class ResultProducer {
     } else if (completeOffset >= clusterCheckpoint.getNextOffset()
         && completeOffset < checkpoint.getNextOffset()) {
       // A stored result has become unreadable, and its payload is still retained.
+      if (checkpoint.getNextBatch() > abandonedCheckpoint.getNextBatch()) {
+        abandonedCheckpoint = checkpoint;
+      }
       checkpoint = clusterCheckpoint;
       ownProgressNanos = nowNanos;
       pipeline = createPipeline();
     }
     if (peerCheckpoint.getNextBatch() > checkpoint.getNextBatch()
+        && !isSurveyOpen()
         && store.findGap(checkpoint.getNextOffset()) >= peerCheckpoint.getNextOffset()) {
       skipToCheckpoint(peerCheckpoint, nowNanos);
     }

@@ -9,6 +9,7 @@ import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.server.admin.ChangeRequests;
 import io.ecstream.server.admin.HistoryRequests;
 import io.ecstream.server.admin.MemberRequests;
+import io.ecstream.server.admin.SkipRequests;
 import io.ecstream.server.holder.InputLoss;
 import io.ecstream.server.holder.NodeServices;
 import io.ecstream.server.membership.ClusterView;
@@ -51,6 +52,7 @@ public final class SinkRole implements Role {
   private final HistoryRequests historyRequests;
   private final ChangeRequests changeRequests;
   private final MemberRequests memberRequests;
+  private final SkipRequests skipRequests;
 
   public SinkRole(Environment nodeEnvironment, ClusterConfig config, NodeStorage storage) {
     services = new NodeServices(nodeEnvironment, config, storage);
@@ -78,6 +80,8 @@ public final class SinkRole implements Role {
     memberRequests =
         new MemberRequests(
             environment, services.getReplica(), services.getView(), services.getLossDetector());
+    skipRequests = new SkipRequests(environment, services.getReplica(), services.getLossDetector());
+    services.getSurveyResponder().addContributor(producer::describeProgress);
     services.getCopyReports().addContributor(this::describeCopies);
     services.getView().addListener(producer::replaceConfig);
     services.getView().addListener(resultServer::replaceConfig);
@@ -101,6 +105,10 @@ public final class SinkRole implements Role {
 
   public MemberRequests getMemberRequests() {
     return memberRequests;
+  }
+
+  public SkipRequests getSkipRequests() {
+    return skipRequests;
   }
 
   public MetadataState getMetadata() {
@@ -141,6 +149,10 @@ public final class SinkRole implements Role {
 
   private void handleAcceptedMessage(String senderId, NodeMessage message) {
     services.handleMessage(senderId, message);
+    producer.followSkips(getMetadata().getSkips().getHistory());
+    if (message.hasSurveyAnswer()) {
+      skipRequests.handleAnswer(senderId, message.getSurveyAnswer());
+    }
     // Until the session is open, the stored results are not known to belong to this history.
     if (!services.getReplica().isSessionOpen()
         || !pair.isMember()
@@ -172,6 +184,7 @@ public final class SinkRole implements Role {
           pair.limitOffset(producer.getComputedOffset()),
           nowNanos);
       reporter.poll(checkpoint, store, pair.getNumber(), nowNanos);
+      skipRequests.poll(nowNanos);
     }
     services.poll(
         () -> isHealthy() && pair.checkCurrent(producer.getCheckpoint().getNextBatch(), nowNanos),

@@ -85,6 +85,7 @@ final class ScriptedPipeline {
             peers,
             new JobCatalog(config.job(), MetadataState::new),
             pairs,
+            _ -> true,
             Checkpoint.getDefaultInstance());
   }
 

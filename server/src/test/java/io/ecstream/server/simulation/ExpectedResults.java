@@ -19,7 +19,9 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.DoubleStream;
 
 /** The results and models of the {@link ReferenceRun} over the committed order. */
@@ -33,6 +35,10 @@ final class ExpectedResults {
 
   private final List<Job> jobs = new ArrayList<>();
   private final NavigableMap<Long, Job> jobsByFirstVersion = new TreeMap<>();
+
+  /** Each repeats one entry on another instance, without training if its argument is true. */
+  private final List<BiConsumer<ExpectedResults, Boolean>> steps = new ArrayList<>();
+
   private long endOffset;
   private int changeCount;
 
@@ -77,7 +83,20 @@ final class ExpectedResults {
     return changeCount;
   }
 
+  /**
+   * Returns the results of the same order if the micro-batches {@code untrainedBatches} do not
+   * train.
+   */
+  ExpectedResults omitTraining(Set<Long> untrainedBatches) {
+    ExpectedResults other = new ExpectedResults(jobs.getFirst());
+    for (int batch = 0; batch < steps.size(); batch++) {
+      steps.get(batch).accept(other, untrainedBatches.contains((long) batch));
+    }
+    return other;
+  }
+
   void appendChange(OrderedBatch entry, Job job) {
+    steps.add((other, _) -> other.appendChange(entry, job));
     switch (entry.getChangeKind()) {
       case CHANGE_KIND_JOB_UPDATE -> {
         jobs.add(job);
@@ -121,6 +140,10 @@ final class ExpectedResults {
   }
 
   void appendMicroBatch(List<EventColumns> parts) {
+    steps.add(
+        (other, isUntrained) ->
+            other.appendMicroBatch(
+                isUntrained ? parts.stream().map(ExpectedResults::removeLabels).toList() : parts));
     EventColumns events = Columns.concatenateEvents(parts);
     ByteBuffer rows = ByteBuffer.wrap(events.getFeatures().toByteArray());
     run.getLearner().standardizeRows(rows);
@@ -187,6 +210,14 @@ final class ExpectedResults {
     Invariant.REFUSALS_SAVE_NOTHING.requireCondition(
         models.stream().noneMatch(model -> Arrays.equals(values, model.getCoefficients())),
         () -> "a refused import is ordered");
+  }
+
+  private static EventColumns removeLabels(EventColumns events) {
+    double[] labels = new double[Columns.countEvents(events)];
+    Arrays.fill(labels, Double.NaN);
+    return events.toBuilder()
+        .setLabels(ByteString.copyFrom(LittleEndian.encodeDoubles(labels)))
+        .build();
   }
 
   private static double[] toArray(Coefficients coefficients) {

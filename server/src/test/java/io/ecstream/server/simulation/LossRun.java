@@ -7,9 +7,12 @@ import io.ecstream.config.NodeRole;
 import io.ecstream.config.Settings;
 import io.ecstream.core.plan.Plan;
 import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.runtime.Responder;
 import io.ecstream.server.sink.SinkRole;
+import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.OrderedBatch;
+import io.ecstream.server.wire.Proposal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -75,6 +78,20 @@ final class LossRun {
     return getOrder().getBatch(getOrder().getNextBatch() - 5);
   }
 
+  /**
+   * Has the sinks store results while the controllers ignore their progress, and returns one of
+   * those micro-batches. Every source and sink is crashed afterwards.
+   */
+  OrderedBatch storeResultsWithoutCheckpoint() {
+    List<SimulatedNode> controllers = cluster.getNodes(NodeRole.CONTROLLER);
+    controllers.forEach(controller -> controller.setMessageFilter(LossRun::dropSinkProposals));
+    runForMillis(1000);
+    listMembers().forEach(SimulatedNode::crash);
+    runForMillis(100);
+    controllers.forEach(controller -> controller.setMessageFilter(message -> message));
+    return getOrder().getBatch(getOrder().getCheckpoint().getNextBatch() + 5);
+  }
+
   /** Returns the nodes whose disks have the record of {@code entry}, holders or not. */
   List<SimulatedNode> listCopies(OrderedBatch entry) {
     return listMembers().stream()
@@ -120,6 +137,12 @@ final class LossRun {
     call.sendToServer(SinkRole.class, role -> method.accept(role, call));
     waitUntil("the end of the call", () -> !outcomes.isEmpty());
     return outcomes.getFirst();
+  }
+
+  private static NodeMessage dropSinkProposals(NodeMessage message) {
+    Proposal proposal =
+        Protobufs.parseMessage(Proposal.parser(), message.getPropose().getProposal());
+    return proposal.getNodeId().startsWith("sink") ? NodeMessage.getDefaultInstance() : message;
   }
 
   void runForMillis(long durationMillis) {

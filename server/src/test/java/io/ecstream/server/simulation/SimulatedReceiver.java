@@ -4,7 +4,9 @@ import io.ecstream.client.receiving.Endpoint;
 import io.ecstream.client.receiving.ResultReceiver;
 import io.ecstream.client.receiving.StripePolicy;
 import io.ecstream.config.NodeRole;
+import io.ecstream.protocol.SkippedOffsets;
 import io.ecstream.protocol.v1.HistoryToken;
+import io.ecstream.protocol.v1.OffsetRange;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
@@ -15,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 
 /** One life of a subscriber: the Java client's {@link ResultReceiver} on simulated calls. */
 final class SimulatedReceiver implements ResultReceiver.Transport, ResultReceiver.Listener {
@@ -27,6 +30,11 @@ final class SimulatedReceiver implements ResultReceiver.Transport, ResultReceive
     void onResults(List<ResultBatch> runs, long nextOffset);
 
     void onStopped(Status status);
+
+    /** Returns whether to continue after {@code range}, instead of stopping there. */
+    default boolean tryAcceptSkip(OffsetRange range) {
+      return false;
+    }
   }
 
   private final SimulatedCluster cluster;
@@ -122,6 +130,11 @@ final class SimulatedReceiver implements ResultReceiver.Transport, ResultReceive
 
   @Override
   public void onStopped(String address, Status status) {
+    Optional<OffsetRange> skipped = SkippedOffsets.findRange(status);
+    if (skipped.isPresent() && reader.tryAcceptSkip(skipped.get())) {
+      receiver.continueAfterSkip(skipped.get().getEndOffset());
+      return;
+    }
     stopReceiving();
     reader.onStopped(status);
   }

@@ -1,6 +1,8 @@
 package io.ecstream.client.receiving;
 
+import io.ecstream.protocol.SkippedOffsets;
 import io.ecstream.protocol.v1.HistoryToken;
+import io.ecstream.protocol.v1.OffsetRange;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.SinkPair;
 import io.ecstream.protocol.v1.SubscribeRequest;
@@ -52,7 +54,10 @@ public final class ResultReceiver {
     /** Reports why a sink is not used now. With {@code isFailover}, it was delivering. */
     void onProblem(String address, Status status, boolean isFailover);
 
-    /** No sink can continue at the next offset. Call no further method of the receiver. */
+    /**
+     * No sink can continue at the next offset. Call no further method of the receiver, except
+     * {@link #continueAfterSkip} if {@code status} names {@link SkippedOffsets}.
+     */
     void onStopped(String address, Status status);
   }
 
@@ -217,9 +222,20 @@ public final class ResultReceiver {
     }
   }
 
+  /**
+   * A skip is committed, so one sink's status proves it. It stops the receiver only at the next
+   * offset; a reader that is ahead repeats its call until the merge has reached it.
+   */
   public void handleClose(Endpoint endpoint, Status status, boolean isRetryable) {
     Route route = Objects.requireNonNull(routes.get(endpoint));
-    route.reader().handleClose(route.call(), status, isRetryable);
+    Optional<OffsetRange> skipped = SkippedOffsets.findRange(status);
+    route.reader().handleClose(route.call(), status, isRetryable || skipped.isPresent());
+    if (skipped.isPresent()
+        && (request.hasFirstOffset()
+            ? skipped.get().getFirstOffset() == request.getFirstOffset()
+            : !route.call().hasResponse)) {
+      listener.onStopped(endpoint.address(), status);
+    }
     hasRefusedStripe |=
         request.getStripeCount() > 0 && status.getCode() == Status.Code.RESOURCE_EXHAUSTED;
   }
@@ -229,6 +245,14 @@ public final class ResultReceiver {
    */
   public HistoryToken getHistoryToken() {
     return request.getHistoryToken();
+  }
+
+  /**
+   * Continues at {@code endOffset}, after the skipped offsets at which the receiver has stopped.
+   */
+  public void continueAfterSkip(long endOffset) {
+    request.setFirstOffset(endOffset).setSeek(request.getHistoryToken().getEndOffset() == 0);
+    restartReaders();
   }
 
   public List<String> listSinks() {
