@@ -1,5 +1,7 @@
 # A restarted export took over the subscription `default`
 
+> Superseded by [An export's bindings are stored, and only explicit commands change them](export-bindings.md).
+
 - **Found by:** an independent model tester (Kafka).
 - **Symptom:** After `export:TOPIC` was deleted, the restarted export read `default` and committed it. That subscription's consumer got 100 of 1,000 results.
 - **Cause:** Every position named `default` counted as one of release 0.3.0, although every export without `--subscription` uses that name.

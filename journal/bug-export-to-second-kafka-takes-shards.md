@@ -1,5 +1,7 @@
 # An export to a second Kafka cluster takes shards of the first
 
+> Superseded by [An export's bindings are stored, and only explicit commands change them](export-bindings.md).
+
 **Found by** an independent model tester of the clients and connectors. **Fixed while the first export runs, and open while it is stopped.**
 
 **How it showed.** An export wrote the topic `predictions`. The same command was started with the brokers of another Kafka cluster that has such a topic.

@@ -1,5 +1,7 @@
 # Repeats that the Kafka connectors still allow
 
+> Superseded by [An export's bindings are stored, and only explicit commands change them](export-bindings.md) and [What an import cannot know, and its guards](kafka-import-limits.md).
+
 - **Found by:** a review of this journal.
 - **Symptom:** An event gets two results if it arrives during the overlap of a move, or is sent again only after `--reconcile`.
 - **Cause:** Two clusters share no state. An id may be reused.

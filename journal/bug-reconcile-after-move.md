@@ -1,5 +1,7 @@
 # `--reconcile` matched the results of an earlier cluster
 
+> Superseded by [An export's bindings are stored, and only explicit commands change them](export-bindings.md).
+
 - **Found by:** an independent model tester (Kafka).
 - **Symptom:** After a move and a later restore, 200 results of repeated ids were never written.
 - **Cause:** Every record with a high enough `offset` counted, whichever cluster had scored it.

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -41,7 +42,8 @@ record AbortedResults(ExportServices services, PositionCheck check, Assignment s
     if (ranges.isEmpty()) {
       return;
     }
-    ConnectorListener listener = services.selector().listener();
+    waitForOpenTransactions(ranges.rowKeySet());
+    ConnectorListener listener = services.listener();
     SortedMap<Long, ProducerRecord<byte[], byte[]>> results = new TreeMap<>();
     try {
       long[] committedOffsets = readCommittedOffsets(ranges);
@@ -71,6 +73,23 @@ record AbortedResults(ExportServices services, PositionCheck check, Assignment s
       listener.onWarning(
           "Kafka lost a commit marker in topic '%s' and aborted %d results; the export has written them again"
               .formatted(check.topic(), results.size()));
+    }
+  }
+
+  /**
+   * Throws if a transaction stays open, which would block the scan for ever. Kafka replaces a
+   * writer's producer id after 32,767 transactions, and {@link TransactionRepair} cannot end a
+   * transaction of the former id.
+   */
+  private void waitForOpenTransactions(Set<TopicPartition> partitions) throws InterruptedException {
+    Duration timeout = services.kafka().getMarkerTimeout();
+    List<TopicPartition> blocked =
+        TransactionInspector.inspectTopic(services.admin(), check.topic())
+            .findBlockedPartitions(partitions, timeout);
+    if (!blocked.isEmpty()) {
+      throw new KafkaException(
+          "the partitions %s have had another leader, and an open transaction for %d s that this export cannot end, as when Kafka loses a marker and then replaces the producer id. End it with 'kafka-transactions.sh find-hanging' and 'abort'; the export then writes its aborted results again"
+              .formatted(blocked, timeout.toSeconds()));
     }
   }
 
@@ -158,6 +177,10 @@ record AbortedResults(ExportServices services, PositionCheck check, Assignment s
         && range.contains(record.offset())
         && offset < check.position().getNextOffset(shard)
         && services.positionTopic().isNamedBy(record.headers(), !check.hasStreamFilter())
-        && check.owner().isOwnResult(record.headers(), offset);
+        // A writer whose position names its owner marks each result.
+        && check
+            .owner()
+            .isOwnResult(record.headers())
+            .orElse(services.options().action() instanceof ExportOptions.Migrate);
   }
 }

@@ -13,8 +13,10 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.DisconnectException;
 import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
@@ -74,6 +76,19 @@ public final class BrokerPoller implements AutoCloseable {
     return responses;
   }
 
+  /** Returns the ids of {@code topic} at those {@code brokers} that answer and know it. */
+  synchronized List<Uuid> fetchTopicIds(Collection<Node> brokers, String topic)
+      throws InterruptedException {
+    List<String> addresses = brokers.stream().map(BrokerPoller::formatAddress).distinct().toList();
+    return sendToAll(new MetadataRequest.Builder(List.of(topic), false), addresses)
+        .values()
+        .stream()
+        .flatMap(response -> ((MetadataResponse) response).topicMetadata().stream())
+        .filter(metadata -> metadata.error() == Errors.NONE)
+        .map(MetadataResponse.TopicMetadata::topicId)
+        .toList();
+  }
+
   /**
    * Returns those {@code addresses} whose brokers have the newest metadata of any, or get it within
    * the timeout. A broker that cannot reach Kafka's active controller never does.
@@ -114,13 +129,21 @@ public final class BrokerPoller implements AutoCloseable {
    */
   private Map<String, Long> fetchMetadataOffsets(Collection<String> addresses)
       throws InterruptedException {
-    Round round = new Round(new ApiVersionsRequest.Builder());
-    addresses.forEach(round::addAddress);
-    while (round.pollResponses(addresses)) {}
+
     return new HashMap<>(
         Maps.transformValues(
-            round.responses,
+            sendToAll(new ApiVersionsRequest.Builder(), addresses),
             response -> ((ApiVersionsResponse) response).data().finalizedFeaturesEpoch()));
+  }
+
+  /** Returns the responses that arrive within the timeout, by address. */
+  private Map<String, AbstractResponse> sendToAll(
+      AbstractRequest.Builder<?> request, Collection<String> addresses)
+      throws InterruptedException {
+    Round round = new Round(request);
+    addresses.forEach(round::addAddress);
+    while (round.pollResponses(addresses)) {}
+    return round.responses;
   }
 
   /** As for a bootstrap server, the id is negative, since that of the broker is unknown. */

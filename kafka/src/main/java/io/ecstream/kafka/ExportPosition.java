@@ -4,12 +4,9 @@ import io.ecstream.kafka.format.ResultJson;
 import io.ecstream.kafka.sharing.Assignment;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
 import org.apache.kafka.common.utils.Utils;
 
 /** The last {@link PositionRecord} of each shard of an export. */
@@ -18,7 +15,7 @@ final class ExportPosition {
   static final int ALL_SHARDS = (1 << SHARD_COUNT) - 1;
 
   private final Map<Integer, PositionRecord> records = new HashMap<>();
-  private final Set<PositionOwner> otherOwners = new HashSet<>();
+
   private int writerLimit = 1;
   private long otherEndOffset;
 
@@ -41,18 +38,13 @@ final class ExportPosition {
     otherEndOffset = Math.max(otherEndOffset, ResultJson.decodeOffset(result) + 1);
   }
 
-  /** Applies the owner of another subscription's position. */
-  void applyOtherOwner(PositionOwner owner) {
-    otherOwners.add(owner);
-  }
-
   /** Adds what is missing from {@code earlier}, which has the preceding records of the topic. */
   void addEarlierRecords(ExportPosition earlier) {
     if (isEmpty()) {
       writerLimit = earlier.writerLimit;
     }
     earlier.records.forEach(records::putIfAbsent);
-    otherOwners.addAll(earlier.otherOwners);
+
     otherEndOffset = Math.max(otherEndOffset, earlier.otherEndOffset);
   }
 
@@ -60,48 +52,21 @@ final class ExportPosition {
     return records.isEmpty();
   }
 
-  /** Omits the records of earlier releases, which have no owner. */
+  /** Omits the records that have no owner. */
   List<PositionOwner> listOwners() {
     return records.values().stream().map(PositionRecord::owner).filter(Objects::nonNull).toList();
   }
 
-  Optional<String> findOtherClusterId(String clusterId) {
-    return listOwners().stream()
-        .map(PositionOwner::clusterId)
-        .filter(candidate -> !candidate.equals(clusterId))
-        .findAny();
+  boolean lacksOwner() {
+    return records.values().stream().anyMatch(record -> record.owner() == null);
   }
 
-  /** Sets the owner of every record. Returns whether that changes one of {@code share}. */
-  boolean assignOwner(PositionOwner owner, Assignment share) {
-    boolean isChanged =
-        share.listShards(SHARD_COUNT).anyMatch(shard -> !owner.equals(getRecord(shard).owner()));
-    records.replaceAll((_, record) -> record.withOwner(owner));
-    return isChanged;
+  boolean belongsToOtherCluster(String clusterId) {
+    return listOwners().stream().anyMatch(owner -> !owner.clusterId().equals(clusterId));
   }
 
-  /**
-   * Returns {@link PositionOwner#unmarkedEndOffset} for the cluster that continues or replaces this
-   * position.
-   *
-   * @param defaultOffset the result if no record is known to be of that cluster
-   */
-  long computeUnmarkedEndOffset(String clusterId, long defaultOffset) {
-    if (isEmpty() || findOtherClusterId(clusterId).isPresent()) {
-      return otherOwners.stream()
-          .filter(owner -> owner.clusterId().equals(clusterId))
-          .mapToLong(PositionOwner::unmarkedEndOffset)
-          .max()
-          .orElse(defaultOffset);
-    }
-    return records.values().stream()
-        .mapToLong(
-            record ->
-                record.owner() == null
-                    ? Math.max(record.getNextOffset(), defaultOffset)
-                    : record.owner().unmarkedEndOffset())
-        .max()
-        .orElseThrow();
+  void replaceHeaders(PositionOwner owner, PositionHistory history) {
+    records.replaceAll((_, record) -> record.withHeaders(owner, history));
   }
 
   boolean isReconciling() {

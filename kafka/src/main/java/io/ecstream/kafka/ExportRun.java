@@ -19,6 +19,10 @@ final class ExportRun implements AutoCloseable {
   /** Also the interval at which an idle writer reads the positions of the others. */
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
 
+  /** The checks that run while results are copied. */
+  private record Monitors(
+      CompactionCheck compaction, TruncationMonitor truncation, BindingMonitor binding) {}
+
   private final ExportServices services;
   private final ExportOptions options;
   private final ConnectorListener listener;
@@ -27,8 +31,8 @@ final class ExportRun implements AutoCloseable {
 
   ExportRun(ExportServices services, Assignment share) throws InterruptedException {
     this.services = services;
-    this.options = services.selector().options();
-    this.listener = services.selector().listener();
+    this.options = services.options();
+    this.listener = services.listener();
     this.share = share;
     this.writer =
         new TransactionWriter(
@@ -43,33 +47,39 @@ final class ExportRun implements AutoCloseable {
     writer.loadMetadata();
   }
 
-  /** Fences earlier runs, and returns once all results below the end offset are in Kafka. */
-  void exportResults() throws InterruptedException {
+  /** Fences earlier runs, and returns once all results below {@code endOffset} are in Kafka. */
+  void exportResults(long endOffset) throws InterruptedException {
     CompactionCheck compactionCheck = new CompactionCheck(services.admin(), options.topic());
     compactionCheck.checkTopic();
-    ExportPosition position = acquireShards();
-    PositionCheck check = PositionCheck.create(services, position);
+    PositionCheck check = PositionCheck.create(services, acquireShards());
     try {
-      if (options.reconciles()) {
-        reconcileTopic(check);
-      } else {
-        continueExport(check, compactionCheck);
+      check.checkPosition(writer);
+      services.binding().bindSubscription(check.subscription());
+      ByteString endOffsets = check.position().getHighestRecord().history().sample().endOffsets();
+      try (TruncationMonitor monitor = new TruncationMonitor(services, endOffsets);
+          Subscriber subscriber = check.openSubscriber(share);
+          BindingMonitor binding = new BindingMonitor(services.binding(), check.subscription())) {
+        new AbortedResults(services, check, share).rewriteResults(writer, monitor.getSample());
+        copyResults(subscriber, endOffset, check, new Monitors(compactionCheck, monitor, binding));
       }
     } catch (ClientException e) {
       throw check.translateFailure(e);
     }
   }
 
-  private void continueExport(PositionCheck check, CompactionCheck compactionCheck)
-      throws InterruptedException {
-    ExportPosition position = check.position();
-    check.checkPosition(writer);
-    ByteString endOffsets = position.getHighestRecord().history().sample().endOffsets();
-    try (TruncationMonitor monitor =
-            new TruncationMonitor(services.kafka(), services.admin(), options.topic(), endOffsets);
-        Subscriber subscriber = check.openSubscriber(share)) {
-      new AbortedResults(services, check, share).rewriteResults(writer, monitor.getSample());
-      copyResults(subscriber, position, check, compactionCheck, monitor);
+  void migratePosition() throws InterruptedException {
+    PositionMigration migration = new PositionMigration(services);
+    migration.migratePosition(PositionCheck.create(services, acquireShards()), writer);
+  }
+
+  void reconcileTopic(ExportOptions.Reconcile action) throws InterruptedException {
+    PositionCheck check = PositionCheck.create(services, acquireShards());
+    services.binding().bindSubscription(check.subscription());
+    check.reportGap(listener);
+    try {
+      new Reconciler(services, check, action).reconcileTopic(writer);
+    } catch (ClientException e) {
+      throw check.translateFailure(e);
     }
   }
 
@@ -92,28 +102,20 @@ final class ExportRun implements AutoCloseable {
     }
   }
 
-  private void reconcileTopic(PositionCheck check) throws InterruptedException {
-    check.reportGap(listener);
-    new Reconciler(check, services.positionTopic())
-        .reconcileTopic(services.kafka(), services.admin(), writer, listener);
-  }
-
   // A lost commit of the subscription only delays the release of results until the next one.
   @SuppressWarnings("FutureReturnValueIgnored")
   private void copyResults(
-      Subscriber subscriber,
-      ExportPosition position,
-      PositionCheck check,
-      CompactionCheck compactionCheck,
-      TruncationMonitor monitor)
+      Subscriber subscriber, long endOffset, PositionCheck check, Monitors monitors)
       throws InterruptedException {
+    ExportPosition position = check.position();
+    TruncationMonitor monitor = monitors.truncation();
     ShardSelection selection = new ShardSelection(position, share, check.owner());
     ResultRecords records =
         new ResultRecords(
             subscriber,
             options.topic(),
             check.createResultHeaders(services.positionTopic()),
-            options.endOffset(),
+            endOffset,
             selection::includesResult,
             _ -> false);
     long nextOffset = subscriber.getNextOffset();
@@ -136,20 +138,23 @@ final class ExportRun implements AutoCloseable {
         throw new InterruptedException();
       }
       long lowestOffset = Math.min(nextOffset, readLowestOffset(position));
-      if (records.isExhausted() && lowestOffset >= Math.min(nextOffset, options.endOffset())) {
+      if (records.isExhausted() && lowestOffset >= Math.min(nextOffset, endOffset)) {
         if (lastResult != null) {
           monitor.refreshEndOffsets();
           writer.writePositions(createPositions.apply(lastResult, monitor.getSample()));
         }
+        services.binding().bindSubscription(check.subscription());
         subscriber.commit(Math.max(lowestOffset, committedOffset));
         return;
       }
       TopicSample sample = monitor.getSample();
-      if (lowestOffset > committedOffset) {
-        committedOffset = lowestOffset;
+      monitors.binding().setExportedOffset(lowestOffset);
+      long releasableOffset = monitors.binding().getReleasableOffset();
+      if (releasableOffset > committedOffset) {
+        committedOffset = releasableOffset;
         subscriber.commitAsync(committedOffset);
       }
-      compactionCheck.checkTopicPeriodically();
+      monitors.compaction().checkTopicPeriodically();
       if (records.isExhausted()) {
         Thread.sleep(POLL_TIMEOUT);
       } else if (records.pollRecords(POLL_TIMEOUT)) {

@@ -1,20 +1,21 @@
 package io.ecstream.kafka;
 
-import io.ecstream.client.AdminClient;
 import io.ecstream.client.ClientConfig;
 import org.apache.kafka.clients.admin.Admin;
 
 /**
  * What the successive {@link ExportRun}s of a process share.
  *
- * @param hasEarlierHeartbeat the export's group had a heartbeat before this process started
+ * @param owner the owner of the positions that they write
  */
 record ExportServices(
     KafkaClients kafka,
     Admin admin,
     ClientConfig cluster,
-    AdminClient client,
-    SubscriptionSelector selector,
+    ExportOptions options,
+    ConnectorListener listener,
+    PositionOwner owner,
+    ExportSubscription subscription,
+    DestinationBinding binding,
     PositionTopic positionTopic,
-    PositionReader positionReader,
-    boolean hasEarlierHeartbeat) {}
+    PositionReader positionReader) {}

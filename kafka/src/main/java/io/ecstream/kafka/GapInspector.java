@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicIdPartition;
@@ -86,13 +87,25 @@ final class GapInspector implements AutoCloseable {
    * Throws like {@link #findCompactedGaps}.
    */
   boolean hasOtherRecord(int partition, RecordFingerprint expected) throws InterruptedException {
+    return fetchFingerprint(partition, expected.offset())
+        .filter(found -> !found.equals(expected))
+        .isPresent();
+  }
+
+  /**
+   * Returns the fingerprint of the record or marker at {@code offset}, unless Kafka has removed it.
+   * Throws like {@link #findCompactedGaps}.
+   */
+  Optional<RecordFingerprint> fetchFingerprint(int partition, long offset)
+      throws InterruptedException {
     // A check follows a change of brokers, and a fetch from a silent one blocks until its timeout.
     leaders.remove(partition);
-    return fetchBatches(partition, expected.offset()).stream()
+    return fetchBatches(partition, offset).stream()
         .limit(1)
         .flatMap(Streams::stream)
-        .filter(record -> record.offset() == expected.offset())
-        .anyMatch(record -> !RecordFingerprint.hashRecord(record).equals(expected));
+        .filter(record -> record.offset() == offset)
+        .map(RecordFingerprint::hashRecord)
+        .findAny();
   }
 
   @Override

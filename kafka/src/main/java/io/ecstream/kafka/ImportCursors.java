@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 
 /**
@@ -28,13 +27,10 @@ public final class ImportCursors implements AutoCloseable {
   private final TopicInspector topic;
   private final ProducerInspector inspector;
 
-  public ImportCursors(ClientConfig cluster, Admin admin, String topicName, String producerId)
-      throws InterruptedException {
+  public ImportCursors(ClientConfig cluster, TopicInspector topic, String producerId) {
     this.cluster = cluster;
     this.producerId = producerId;
-    this.topic =
-        new TopicInspector(
-            admin, topicName, KafkaClients.describeTopic(admin, topicName).topicId());
+    this.topic = topic;
     this.inspector = new ProducerInspector(cluster);
   }
 
@@ -50,15 +46,20 @@ public final class ImportCursors implements AutoCloseable {
               : loadShardPosition(origin.get(), fetchShardState(origin.get(), shard).cursor()));
     }
     int partitionCount = topic.fetchPartitionCount();
-    List<Long> offsets = new ArrayList<>();
-    for (int partition = 0; partition < partitionCount; partition++) {
-      TopicPosition position = positions.get(partition % SHARD_COUNT);
-      offsets.add(
-          partition < position.getPartitionCount()
-              ? position.getNextOffset(partition).offset()
-              : 0);
-    }
-    return offsets;
+    return IntStream.range(0, partitionCount)
+        .mapToObj(partition -> getOffset(positions.get(partition % SHARD_COUNT), partition))
+        .toList();
+  }
+
+  /** Returns the offset at which the import started in each partition, or 0 if that is unknown. */
+  List<Long> fetchStartOffsets(int partitionCount) throws InterruptedException {
+    TopicPosition start =
+        ImportOrigin.parseCursor(inspector.fetchState(producerId).cursor())
+            .map(origin -> loadPosition(origin.startCursor()))
+            .orElseGet(() -> new TopicPosition(topic.getTopicId()));
+    return IntStream.range(0, partitionCount)
+        .mapToObj(partition -> getOffset(start, partition))
+        .toList();
   }
 
   @Override
@@ -81,13 +82,22 @@ public final class ImportCursors implements AutoCloseable {
   /** Returns the stored origin. The first call stores one, and fences an earlier release. */
   ImportOrigin prepareOrigin(KafkaClients kafka, StartPosition start, ConnectorListener listener)
       throws InterruptedException {
-    // The lookup can read the whole topic. Processes that repeated it would fence each other for
+    return prepareOrigin(
+        () ->
+            ImportOrigin.createAt(new SecureRandom().nextLong(), fetchStartPosition(kafka, start)),
+        () -> reportIgnoredStart(start, listener));
+  }
+
+  /** Calls {@code onUsedId} instead of {@code createOrigin} if the producer id has offsets. */
+  ImportOrigin prepareOrigin(SharedCall.Call<ImportOrigin> createOrigin, Runnable onUsedId)
+      throws InterruptedException {
+    // The call can read the whole topic. Processes that repeated it would fence each other for
     // ever.
-    TopicPosition startPosition = null;
+    ImportOrigin newOrigin = null;
     while (true) {
       Optional<ImportOrigin> stored = findOrigin(inspector.fetchState(producerId));
       if (stored.isPresent()) {
-        reportIgnoredStart(start, listener);
+        onUsedId.run();
         return stored.get();
       }
       try (Producer producer = Producer.open(cluster, producerId)) {
@@ -95,16 +105,17 @@ public final class ImportCursors implements AutoCloseable {
             new CommittedState(producerId, producer.getCommittedSequence(), producer.getCursor());
         if (findOrigin(state).isEmpty()) {
           TopicPosition position = new TopicPosition(topic.getTopicId());
+          ImportOrigin origin;
           if (ImportOrigin.parseCursor(state.cursor()).isEmpty()
               && position.loadCursor(state.cursor())) {
-            reportIgnoredStart(start, listener);
+            onUsedId.run();
+            origin = ImportOrigin.createAt(new SecureRandom().nextLong(), position);
           } else {
-            if (startPosition == null) {
-              startPosition = fetchStartPosition(kafka, start);
+            if (newOrigin == null) {
+              newOrigin = createOrigin.fetchValue();
             }
-            position = startPosition;
+            origin = newOrigin;
           }
-          ImportOrigin origin = ImportOrigin.createAt(new SecureRandom().nextLong(), position);
           producer.commitCursor(origin.toCursor());
           return origin;
         }
@@ -125,7 +136,16 @@ public final class ImportCursors implements AutoCloseable {
   }
 
   TopicPosition loadShardPosition(ImportOrigin origin, ByteString shardCursor) {
-    return loadPosition(shardCursor.isEmpty() ? origin.startCursor() : shardCursor);
+    return loadPosition(
+        shardCursor.isEmpty()
+            ? origin.startCursor()
+            : MovedCursor.parseCursor(shardCursor).map(MovedCursor::position).orElse(shardCursor));
+  }
+
+  IllegalArgumentException createNoOffsetsException() {
+    return new IllegalArgumentException(
+        "producer id '%s' has no offsets of topic '%s' in cluster %s; check --config and --producer-id"
+            .formatted(producerId, topic.getName(), cluster.clusterId()));
   }
 
   /** Returns empty if a new origin may replace the cursor of {@code state}. */
@@ -170,10 +190,15 @@ public final class ImportCursors implements AutoCloseable {
   private TopicPosition loadPosition(ByteString cursor) {
     TopicPosition position = new TopicPosition(topic.getTopicId());
     if (!position.loadCursor(cursor)) {
-      throw new IllegalArgumentException(
-          "producer id '%s' has no offsets of topic '%s'; check --config and --producer-id"
-              .formatted(producerId, topic.getName()));
+      throw createNoOffsetsException();
     }
     return position;
+  }
+
+  /** A partition that is newer than {@code position} starts at offset 0. */
+  private static long getOffset(TopicPosition position, int partition) {
+    return partition < position.getPartitionCount()
+        ? position.getNextOffset(partition).offset()
+        : 0;
   }
 }

@@ -3,6 +3,7 @@ package io.ecstream.kafka;
 import com.google.protobuf.ByteString;
 import io.ecstream.client.Producer;
 import java.nio.ByteBuffer;
+import java.security.SecureRandom;
 import java.util.Optional;
 
 /**
@@ -28,6 +29,16 @@ record ImportOrigin(long token, ByteString startCursor) {
 
   static ImportOrigin createAt(long token, TopicPosition position) {
     return new ImportOrigin(token, position.toCursor(Producer.MAX_CURSOR_BYTES - PREFIX_BYTES));
+  }
+
+  /** The upper half of the token is a hash of {@code previousClusterId}, and the rest is random. */
+  static ImportOrigin createMoved(String previousClusterId, TopicPosition position) {
+    long upperBits = (long) previousClusterId.hashCode() << Integer.SIZE;
+    return createAt(upperBits | Integer.toUnsignedLong(new SecureRandom().nextInt()), position);
+  }
+
+  boolean isMovedFrom(String previousClusterId) {
+    return token >> Integer.SIZE == previousClusterId.hashCode();
   }
 
   /** Returns empty if {@code cursor} is not an origin. */

@@ -27,6 +27,11 @@ record ImportStep(
     return new ImportStep(null, Map.of(partition, nextOffset), Map.of(), List.of(), null);
   }
 
+  /** Returns a step that passes no record, and stores the one that precedes the position. */
+  static ImportStep createFingerprint(int partition, RecordFingerprint lastRecord) {
+    return new ImportStep(null, Map.of(), Map.of(partition, lastRecord), List.of(), null);
+  }
+
   static ImportStep createFailure(KafkaException failure) {
     return new ImportStep(null, Map.of(), Map.of(), List.of(), failure);
   }

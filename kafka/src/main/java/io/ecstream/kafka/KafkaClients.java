@@ -21,6 +21,7 @@ import org.apache.kafka.clients.ManualMetadataUpdater;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
@@ -42,6 +43,7 @@ import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -377,11 +379,20 @@ public final class KafkaClients {
     return requestTopicSetting(admin, topic, TopicConfig.CLEANUP_POLICY_CONFIG);
   }
 
-  private static Future<String> requestTopicSetting(Admin admin, String topic, String name) {
+  /** Fails with InvalidConfigurationException if the brokers deny or omit the setting. */
+  static Future<String> requestTopicSetting(Admin admin, String topic, String name) {
     return admin
         .describeConfigs(List.of(new ConfigResource(ConfigResource.Type.TOPIC, topic)))
         .all()
-        .thenApply(configs -> configs.values().iterator().next().get(name).value());
+        .thenApply(
+            configs -> {
+              ConfigEntry entry = configs.values().iterator().next().get(name);
+              if (entry == null) {
+                throw new InvalidConfigurationException(
+                    "Kafka reports no %s of topic '%s'".formatted(name, topic));
+              }
+              return entry.value();
+            });
   }
 
   static String fetchCleanupPolicy(Admin admin, String topic) throws InterruptedException {

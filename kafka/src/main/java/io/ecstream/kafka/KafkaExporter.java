@@ -1,33 +1,25 @@
 package io.ecstream.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.hash.Hashing;
-import com.google.protobuf.ByteString;
 import io.ecstream.client.AdminClient;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.ClientException;
 import io.ecstream.client.OffsetReleasedException;
-import io.ecstream.client.ProducerInspector;
 import io.ecstream.client.Subscriber;
 import io.ecstream.kafka.sharing.Assignment;
-import io.ecstream.kafka.sharing.DestinationConflictException;
 import io.ecstream.kafka.sharing.GroupId;
 import io.ecstream.kafka.sharing.ShardScheduler;
 import io.ecstream.kafka.sharing.ShardedTask;
 import io.ecstream.protocol.v1.ListSubscriptionsResponse;
 import io.ecstream.protocol.v1.Subscription;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.Uuid;
 
 /**
  * One process of an export. The processes with the same topic and subscription share the shards of
@@ -36,10 +28,14 @@ import org.apache.kafka.common.Uuid;
 public final class KafkaExporter implements AutoCloseable {
   private static final Duration PREPARATION_POLL_TIMEOUT = Duration.ofMillis(100);
 
+  private interface Task<T> {
+    void runTask(T argument) throws InterruptedException;
+  }
+
   private final KafkaClients kafka;
   private final ClientConfig cluster;
   private final ExportOptions options;
-  private final SubscriptionSelector selector;
+  private final ExportSubscription subscription;
   private final ConnectorListener listener;
   private final Admin admin;
   private final AdminClient client;
@@ -57,47 +53,27 @@ public final class KafkaExporter implements AutoCloseable {
     this.kafka = kafka;
     this.cluster = cluster;
     this.options = options;
-    this.selector =
-        new SubscriptionSelector(
-            options, Objects.requireNonNull(cluster.clusterId()), adminConfig, listener);
     this.listener = listener;
     this.admin = kafka.createFencingAdmin();
     this.client = new AdminClient(cluster);
+    this.subscription = new ExportSubscription(options, client, adminConfig);
   }
 
-  /** Returns once the results below the end offset are in Kafka. */
-  public void exportResults() throws InterruptedException {
-    KafkaClients.describeTopic(admin, options.topic());
+  /** Returns once the action of the options is complete. */
+  public void runAction() throws InterruptedException {
+    TopicDescription topic = KafkaClients.describeTopic(admin, options.topic());
     new CompactionCheck(admin, options.topic()).checkTopic();
-    selector.getDefaultPositionTopic().prepareTopic(kafka, admin, listener);
-    PositionTopic positionTopic =
-        selector.selectPositionTopic(kafka, admin, client.listSubscriptions());
-    // A running export continues if options.topic() is created again, so that topic's id can
-    // change.
-    String positionTopicName = positionTopic.getPartition().topic();
-    Uuid topicId = KafkaClients.describeTopic(admin, positionTopicName).topicId();
-    long token =
-        Hashing.farmHashFingerprint64()
-            .hashString(options.topic() + ":" + positionTopic.getName(), UTF_8)
-            .asLong();
-    GroupId group = new GroupId("kafka-export-" + options.topic(), token, encodeTopicId(topicId));
-    try (PositionReader reader = new PositionReader(kafka, admin, positionTopic)) {
-      ShardScheduler.checkDestination(cluster, group);
-      ExportServices services =
-          new ExportServices(
-              kafka, admin, cluster, client, selector, positionTopic, reader, hasHeartbeat(group));
-      prepareFirstRun(services);
-      if (options.reconciles()) {
-        try (ExportRun run = new ExportRun(services, Assignment.ALL)) {
-          run.exportResults();
-        }
-      } else {
-        new ShardScheduler(new Shards(services), listener).runShards(cluster, group);
+    checkUncleanElection(options.topic());
+    try (DestinationBinding binding = new DestinationBinding(cluster, topic)) {
+      switch (options.action()) {
+        case ExportOptions.Move _ ->
+            binding.moveSubscription(subscription.getValidSubscription(client.listSubscriptions()));
+        case ExportOptions.Export export ->
+            runWithServices(binding, services -> shareExport(services, export.endOffset()));
+        case ExportOptions.Migrate _ -> runAsSoleWriter(binding, ExportRun::migratePosition);
+        case ExportOptions.Reconcile action ->
+            runAsSoleWriter(binding, run -> run.reconcileTopic(action));
       }
-    } catch (DestinationConflictException _) {
-      throw new IllegalArgumentException(
-          "a running export writes to a topic '%s' of another Kafka cluster, or its position topic was deleted: the id of its '%s' is not %s. To write both topics, run 'ecstream subscription create NAME' and pass --subscription NAME; to move the export, stop all of its processes first"
-              .formatted(options.topic(), positionTopicName, topicId));
     }
   }
 
@@ -106,7 +82,7 @@ public final class KafkaExporter implements AutoCloseable {
     KafkaClients.describeTopic(admin, options.topic()); // Fails without a broker.
     ListSubscriptionsResponse listing = client.listSubscriptions();
     return new Progress(
-        selector.findSubscription(listing).map(Subscription::getPosition).orElse(0L),
+        subscription.findSubscription(listing).map(Subscription::getPosition).orElse(0L),
         listing.getNextOffset());
   }
 
@@ -117,36 +93,77 @@ public final class KafkaExporter implements AutoCloseable {
     }
   }
 
-  /** Two Kafka clusters can have one cluster id, but a topic id is random. Zero means unknown. */
-  private static ByteString encodeTopicId(Uuid topicId) {
-    return topicId.equals(Uuid.ZERO_UUID)
-        ? ByteString.EMPTY
-        : ByteString.copyFrom(
-            ByteBuffer.allocate(2 * Long.BYTES)
-                .putLong(topicId.getMostSignificantBits())
-                .putLong(topicId.getLeastSignificantBits())
-                .flip());
+  private void checkUncleanElection(String topic) throws InterruptedException {
+    if (!options.allowsUncleanElection()) {
+      UncleanElectionCheck.checkTopics(admin, List.of(topic));
+    }
   }
 
-  private boolean hasHeartbeat(GroupId group) throws InterruptedException {
-    try (ProducerInspector inspector = new ProducerInspector(cluster)) {
-      return !inspector.fetchState(group.getMemberProducerId(0)).cursor().isEmpty();
+  /** Checks the destination and the position's owner before {@code task} fences any writer. */
+  private void runWithServices(DestinationBinding binding, Task<ExportServices> task)
+      throws InterruptedException {
+    ListSubscriptionsResponse listing = client.listSubscriptions();
+    if (subscription.findSubscription(listing).isPresent()) {
+      binding.checkBinding(subscription.getValidSubscription(listing));
     }
+    PositionOwner owner =
+        new PositionOwner(Objects.requireNonNull(cluster.clusterId()), options.subscription());
+    PositionTopic positionTopic = PositionTopic.openTopic(kafka, admin, options, owner, listener);
+    checkUncleanElection(positionTopic.getPartition().topic());
+    try (PositionReader reader = new PositionReader(kafka, admin, positionTopic)) {
+      ExportServices services =
+          new ExportServices(
+              kafka,
+              admin,
+              cluster,
+              options,
+              listener,
+              owner,
+              subscription,
+              binding,
+              positionTopic,
+              reader);
+      ExportPosition position = reader.readStablePosition();
+      PositionCheck.checkOwner(services, position);
+      if (!options.reconciles()) {
+        PositionCheck.checkReconciliation(options.topic(), position);
+      }
+      task.runTask(services);
+    }
+  }
+
+  private void runAsSoleWriter(DestinationBinding binding, Task<ExportRun> task)
+      throws InterruptedException {
+    runWithServices(
+        binding,
+        services -> {
+          try (ExportRun run = new ExportRun(services, Assignment.ALL)) {
+            task.runTask(run);
+          }
+        });
+  }
+
+  /** The group includes the topic id, since fencing does not reach another Kafka cluster. */
+  private void shareExport(ExportServices services, long endOffset) throws InterruptedException {
+    prepareFirstRun(services);
+    GroupId group =
+        GroupId.deriveId(
+            "kafka-export-" + options.topic(),
+            String.join(
+                ":",
+                options.topic(),
+                services.positionTopic().getName(),
+                services.binding().getDestination().topicId().toString()));
+    new ShardScheduler(new Shards(services, endOffset), listener).runShards(cluster, group);
   }
 
   /** Loads a run's classes before the other processes stop writing this one's shards. */
   private void prepareFirstRun(ExportServices services) throws InterruptedException {
     try (ExportRun run = new ExportRun(services, Assignment.ALL)) {
-      ExportPosition position = services.positionReader().readStablePosition();
-      if (!options.reconciles()) {
-        // The first run would fence a running reconciliation before it checks this.
-        PositionCheck.checkReconciliation(options.topic(), position);
-      }
       run.loadMetadata();
     }
-    Optional<Subscription> subscription = selector.findSubscription(client.listSubscriptions());
-    if (subscription.isPresent()) {
-      try (Subscriber subscriber = Subscriber.open(cluster, subscription.get().getName())) {
+    if (subscription.findSubscription(client.listSubscriptions()).isPresent()) {
+      try (Subscriber subscriber = Subscriber.open(cluster, options.subscription())) {
         new ResultRecords(
                 subscriber,
                 options.topic(),
@@ -166,11 +183,13 @@ public final class KafkaExporter implements AutoCloseable {
     private final Lock runLock = new ReentrantLock();
 
     private final ExportServices services;
+    private final long endOffset;
     private final BrokerProbe probe;
     private volatile Assignment lastShare = Assignment.ALL;
     private volatile boolean isComplete;
 
-    Shards(ExportServices services) {
+    Shards(ExportServices services, long endOffset) {
+      this.endOffset = endOffset;
       this.services = services;
       this.probe =
           new BrokerProbe(
@@ -194,7 +213,7 @@ public final class KafkaExporter implements AutoCloseable {
       try (ExportRun run = new ExportRun(services, share)) {
         runLock.lockInterruptibly();
         try {
-          run.exportResults();
+          run.exportResults(endOffset);
         } finally {
           runLock.unlock();
         }

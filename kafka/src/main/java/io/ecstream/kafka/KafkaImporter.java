@@ -12,6 +12,7 @@ import io.ecstream.kafka.sharing.ShardedTask;
 import io.ecstream.protocol.v1.JobDescription;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -31,6 +32,7 @@ public final class KafkaImporter implements AutoCloseable {
   private final ImportOptions options;
   private final ConnectorListener listener;
   private final Admin admin;
+  private final BrokerPoller poller;
   private final ImportCursors cursors;
   private final ProducerInspector inspector;
   private final SharedCall<JobDescription> latestJob;
@@ -44,10 +46,16 @@ public final class KafkaImporter implements AutoCloseable {
     this.options = options;
     this.listener = listener;
     this.admin = kafka.createAdmin();
+    this.poller = new BrokerPoller(kafka);
     try {
-      this.cursors = new ImportCursors(cluster, admin, options.topic(), options.producerId());
+      this.cursors =
+          new ImportCursors(
+              cluster,
+              TopicInspector.openVerified(admin, poller, options.topic()),
+              options.producerId());
     } catch (RuntimeException | InterruptedException e) {
       admin.close(Duration.ZERO);
+      poller.close();
       throw e;
     }
     this.inspector = new ProducerInspector(cluster);
@@ -56,12 +64,20 @@ public final class KafkaImporter implements AutoCloseable {
 
   /** Runs until the import fails or, if the options say so, has reached the end. */
   public void importTopic() throws InterruptedException {
+    if (!options.allowsUncleanElection()) {
+      UncleanElectionCheck.checkTopics(admin, List.of(options.topic()));
+    }
     DeadLetters deadLetters =
         DeadLetters.openTopic(
             admin, options.deadLetterTopic(), List.of(options.topic()), kafka.getMaxCopyBytes());
-    ImportOrigin origin = cursors.prepareOrigin(kafka, options.start(), listener);
+
     // Loads the consumer's classes before the other processes stop reading this one's shards.
     kafka.createConsumer().close();
+    ClientConfig previousCluster = options.previousCluster();
+    ImportOrigin origin =
+        previousCluster == null
+            ? cursors.prepareOrigin(kafka, options.start(), listener)
+            : new ImportMove(previousCluster, cluster, options.producerId()).prepareOrigin(cursors);
     List<Long> endOffsets = options.stopsAtEnd() ? cursors.fetchEndOffsets() : List.of();
     new ShardScheduler(new Shards(origin, deadLetters, endOffsets), listener)
         .runShards(cluster, cursors.getGroupId(origin));
@@ -85,7 +101,8 @@ public final class KafkaImporter implements AutoCloseable {
 
   @Override
   public void close() {
-    try (cursors;
+    try (poller;
+        cursors;
         inspector) {
       admin.close(Duration.ZERO);
     }
@@ -171,6 +188,10 @@ public final class KafkaImporter implements AutoCloseable {
     private boolean sendShard(int shard, Producer producer, List<JobDescription> jobs)
         throws InterruptedException {
       cursors.checkOrigin(origin);
+      Optional<MovedCursor> moved = MovedCursor.parseCursor(producer.getCursor());
+      if (moved.isPresent()) {
+        throw moved.get().createException(options.producerId());
+      }
       TopicPosition position = cursors.loadShardPosition(origin, producer.getCursor());
       position.retainShard(shard);
       EventFormat format = options.createFormat().apply(jobs);

@@ -23,9 +23,9 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * The records of a topic that stand for results below a reconciliation's end offset, although their
- * own offset is higher. A later reconciliation must not match them again, so they are stored in the
- * {@link PositionTopic}.
+ * The records of a topic that a reconciliation has matched or abandoned, although their offset is
+ * not below its end offset. A later reconciliation must not count them again, so they are stored in
+ * the {@link PositionTopic}.
  */
 final class MatchedRecords {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);

@@ -7,6 +7,7 @@ import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -49,13 +50,30 @@ public record OffsetMarkerCheck(Admin admin, String groupId) {
    * Returns whether offsets of {@code transactionalId} lack a marker. Waits for the coordinator.
    */
   boolean hasPendingOffsets(String transactionalId) throws InterruptedException {
+    String sentinelGroupId = computeSentinelGroupId(groupId, transactionalId);
+    if (isOffsetListed(sentinelGroupId, true)) {
+      return false;
+    }
+    if (!isOffsetListed(sentinelGroupId, false)) {
+      throw new KafkaException(
+          "Kafka returns an error for the offset of %s in group '%s'; check that the topic exists, and grant Describe on it"
+              .formatted(getSentinelPartition(), sentinelGroupId));
+    }
+    return true;
+  }
+
+  /**
+   * Kafka's client has null for an absent offset, and omits a partition with any error. An unstable
+   * offset is an error only if {@code requiresStable}.
+   */
+  private boolean isOffsetListed(String sentinelGroupId, boolean requiresStable)
+      throws InterruptedException {
     var request =
         Map.of(
-            computeSentinelGroupId(groupId, transactionalId),
+            sentinelGroupId,
             new ListConsumerGroupOffsetsSpec().topicPartitions(List.of(getSentinelPartition())));
-    var options = new ListConsumerGroupOffsetsOptions().requireStable(true);
-    // The result omits an unstable offset, and has null for an absent one.
-    return !KafkaClients.awaitResult(
+    var options = new ListConsumerGroupOffsetsOptions().requireStable(requiresStable);
+    return KafkaClients.awaitResult(
             admin.listConsumerGroupOffsets(request, options).partitionsToOffsetAndMetadata())
         .containsKey(getSentinelPartition());
   }

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
@@ -128,7 +129,27 @@ final class PartitionReader implements AutoCloseable {
       }
       // Otherwise handleMissingOffsets has queued the offset of the divergence.
       if (nextOffset == assignment.nextOffset().offset()) {
+        if (assignment.lastRecord() == null && nextOffset > 0) {
+          queuePrecedingRecord(assignment.partition().partition(), nextOffset);
+        }
         queueNextOffset(assignment.partition(), assignment.nextOffset());
+      }
+    }
+  }
+
+  /** Gives the {@link ReplacementCheck} a record to compare before the first one is read. */
+  private void queuePrecedingRecord(int partition, long nextOffset) throws InterruptedException {
+    while (true) {
+      try {
+        Optional<RecordFingerprint> record =
+            gapInspector.fetchFingerprint(partition, nextOffset - 1);
+        if (record.isPresent()) {
+          replacementCheck.setLastRecord(partition, record.get());
+          queue.addStep(ImportStep.createFingerprint(partition, record.get()));
+        }
+        return;
+      } catch (RetriableException _) {
+        // The inspector has waited, and the connection probe reports an outage.
       }
     }
   }

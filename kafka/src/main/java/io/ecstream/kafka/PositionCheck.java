@@ -31,48 +31,52 @@ record PositionCheck(
     long resultCount) {
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
   private static final String RESTORE_REMEDY =
-      "After a restore, send the lost events again, and then run the export once with --reconcile. For a new cluster, do that before it has events";
+      "After a restore, send the lost events again, and then run the export once with --reconcile";
 
-  /** Selects the subscription, which a first start may create. */
+  /** Fetches the subscription, which the first start on a cluster may create. */
   static PositionCheck create(ExportServices services, ExportPosition position)
       throws InterruptedException {
-    SubscriptionSelector selector = services.selector();
-    String name =
-        selector.selectSubscription(
-            services.client().listSubscriptions(), position, services.hasEarlierHeartbeat());
-    ListSubscriptionsResponse listing = services.client().listSubscriptions();
-    Subscription subscription = findSubscription(listing, name);
-    if (subscription.getIsExpired()) {
-      throw new IllegalArgumentException(
-          "subscription '%s' has expired at offset %d, because it exceeded its --max-lag; to continue without the released results, delete it, create it again, and run the export once with --reconcile"
-              .formatted(name, subscription.getPosition()));
+    checkOwner(services, position);
+    PositionOwner owner = services.owner();
+    ExportSubscription subscription = services.subscription();
+    if (!(services.options().action() instanceof ExportOptions.Migrate)
+        && (position.isEmpty() || position.belongsToOtherCluster(owner.clusterId()))) {
+      subscription.createOwnSubscription(services.listener());
     }
-    selector.checkFilter(subscription);
-    selector.checkOwners(name, position);
+    ListSubscriptionsResponse listing = subscription.client().listSubscriptions();
     return new PositionCheck(
         services.cluster(),
-        selector.options().topic(),
+        services.options().topic(),
         position,
-        subscription,
-        new PositionOwner(
-            selector.clusterId(),
-            name,
-            computeUnmarkedEndOffset(selector, position, listing.getNextOffset())),
+        subscription.getValidSubscription(listing),
+        owner,
         listing.getNextOffset());
   }
 
-  private static long computeUnmarkedEndOffset(
-      SubscriptionSelector selector, ExportPosition position, long resultCount) {
-    boolean reconciles = selector.options().reconciles();
-    // A cluster without events is new, unless it wrote the position and was restored since.
-    if (reconciles
-        && resultCount == 0
-        && position.listOwners().stream()
-            .noneMatch(owner -> owner.clusterId().equals(selector.clusterId()))) {
-      return 0;
+  /** Throws unless {@code position} belongs to the export, or its action changes the owner. */
+  static void checkOwner(ExportServices services, ExportPosition position) {
+    ExportOptions options = services.options();
+    if (options.reconciles()) {
+      return;
     }
-    // A position that needs a reconciliation does not bound the offsets in the topic.
-    return position.computeUnmarkedEndOffset(selector.clusterId(), reconciles ? Long.MAX_VALUE : 0);
+    PositionOwner expected = services.owner();
+    for (PositionOwner owner : position.listOwners()) {
+      if (!owner.clusterId().equals(expected.clusterId())) {
+        throw new IllegalArgumentException(
+            "the position of topic '%s' belongs to cluster %s, and --config has cluster %s; to continue with this cluster, run the export once with --reconcile"
+                .formatted(options.topic(), owner.clusterId(), expected.clusterId()));
+      }
+      if (!owner.subscription().equals(expected.subscription())) {
+        throw new IllegalArgumentException(
+            "the position of topic '%s' belongs to subscription '%s'; pass --subscription %2$s, or to continue with '%s', create that and run the export once with --reconcile"
+                .formatted(options.topic(), owner.subscription(), expected.subscription()));
+      }
+    }
+    if (position.lacksOwner() && !(options.action() instanceof ExportOptions.Migrate)) {
+      throw new IllegalArgumentException(
+          "the position of topic '%s' does not name its cluster and subscription; run the export once with --migrate --subscription NAME, and then with --subscription NAME. NAME is the subscription that it has read. Without that option, this was '%s' if 'ecstream subscription list' shows or showed it, and else 'default'"
+              .formatted(options.topic(), ExportOptions.formatOwnSubscription(options.topic())));
+    }
   }
 
   boolean hasStreamFilter() {
@@ -93,10 +97,7 @@ record PositionCheck(
     return subscription.getPosition() - subscription.getSkippedCount();
   }
 
-  /**
-   * Throws unless {@code writer} can continue. Sets an empty position to the subscription's, and
-   * stores the owner of any other.
-   */
+  /** Throws unless {@code writer} can continue. Sets an empty position to the subscription's. */
   void checkPosition(TransactionWriter writer) throws InterruptedException {
     if (position.isEmpty()) {
       checkFirstStart();
@@ -130,9 +131,6 @@ record PositionCheck(
           "topic '%s' has the results of subscription '%s' through offset %d, but %s"
               .formatted(topic, subscription.getName(), lastOffset, problem));
     }
-    if (position.assignOwner(owner, writer.getShare())) {
-      writer.writePositions(position.copyRecords(writer.getShare(), position.getWriterLimit()));
-    }
   }
 
   /** Throws if the last reconciliation of {@code topic} has not ended. */
@@ -146,11 +144,12 @@ record PositionCheck(
 
   /** Opens the subscription at the position of {@code share}, unless a restore has discarded it. */
   Subscriber openSubscriber(Assignment share) throws InterruptedException {
-    return Subscriber.open(
-        cluster,
-        subscription.getName(),
-        position.getLowestNextOffset(share),
-        position.getHighestRecord().history().token());
+    long offset = position.getLowestNextOffset(share);
+    String token = position.getHighestRecord().history().token();
+    // Without a token, checkPosition has compared the last result.
+    return token.isEmpty()
+        ? Subscriber.seekToOffset(cluster, subscription.getName(), offset)
+        : Subscriber.open(cluster, subscription.getName(), offset, token);
   }
 
   /** Replaces a subscriber's advice about its history token with that for an export. */
@@ -163,7 +162,7 @@ record PositionCheck(
   }
 
   void reportGap(ConnectorListener listener) {
-    if (position.isEmpty() || position.findOtherClusterId(owner.clusterId()).isPresent()) {
+    if (position.isEmpty() || position.belongsToOtherCluster(owner.clusterId())) {
       return;
     }
     long nextOffset = position.getLowestNextOffset(Assignment.ALL);
@@ -172,17 +171,6 @@ record PositionCheck(
           "offsets %d to %d, which another consumer of subscription '%s' has read"
               .formatted(nextOffset, getCommittedOffset() - 1, subscription.getName()));
     }
-  }
-
-  private static Subscription findSubscription(ListSubscriptionsResponse listing, String name) {
-    return listing.getSubscriptionsList().stream()
-        .filter(subscription -> subscription.getName().equals(name))
-        .findAny()
-        .orElseThrow(
-            () ->
-                new IllegalArgumentException(
-                    "subscription '%s' does not exist; see 'ecstream subscription list|create'"
-                        .formatted(name)));
   }
 
   /** Subscriptions of some streams may share a topic. */
@@ -200,7 +188,7 @@ record PositionCheck(
 
   /** Returns the subscription's first result from {@code offset} on, or null if none is there. */
   private byte @Nullable [] readResult(long offset) throws InterruptedException {
-    try (Subscriber subscriber = Subscriber.open(cluster, subscription.getName(), offset)) {
+    try (Subscriber subscriber = Subscriber.seekToOffset(cluster, subscription.getName(), offset)) {
       while (subscriber.getNextOffset() <= offset) {
         List<ResultColumns> batches = subscriber.poll(POLL_TIMEOUT);
         if (!batches.isEmpty()) {

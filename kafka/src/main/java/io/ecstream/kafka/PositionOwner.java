@@ -2,36 +2,27 @@ package io.ecstream.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.ecstream.kafka.format.ResultJson;
 import java.util.List;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
+import java.util.Optional;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The cluster and the subscription whose offsets a {@link PositionRecord} has. They are stored as
- * headers, which earlier releases ignore and do not write.
- *
- * @param unmarkedEndOffset a result without {@link #CLUSTER_HEADER}, which an earlier release
- *     wrote, belongs to another cluster if it has this offset or a higher one
- */
-record PositionOwner(String clusterId, String subscription, long unmarkedEndOffset) {
+/** The cluster and the subscription whose offsets a {@link PositionRecord} has, as its headers. */
+record PositionOwner(String clusterId, String subscription) {
   /** Each exported result has this header too. */
   static final String CLUSTER_HEADER = "ecstream.cluster";
 
   private static final String SUBSCRIPTION_HEADER = "ecstream.subscription";
-  private static final String UNMARKED_END_HEADER = "ecstream.unmarked-end";
 
-  /** Returns null for a record of an earlier release. */
+  /** Returns null for a record that needs a {@link PositionMigration}. */
   static @Nullable PositionOwner decodeHeaders(Headers headers) {
     String clusterId = findHeader(headers, CLUSTER_HEADER);
     String subscription = findHeader(headers, SUBSCRIPTION_HEADER);
-    String unmarkedEnd = findHeader(headers, UNMARKED_END_HEADER);
-    return clusterId == null || subscription == null || unmarkedEnd == null
+    return clusterId == null || subscription == null
         ? null
-        : new PositionOwner(clusterId, subscription, Long.parseLong(unmarkedEnd));
+        : new PositionOwner(clusterId, subscription);
   }
 
   static @Nullable String findHeader(Headers headers, String key) {
@@ -45,20 +36,11 @@ record PositionOwner(String clusterId, String subscription, long unmarkedEndOffs
 
   List<Header> encodeHeaders() {
     return List.of(
-        createHeader(CLUSTER_HEADER, clusterId),
-        createHeader(SUBSCRIPTION_HEADER, subscription),
-        createHeader(UNMARKED_END_HEADER, Long.toString(unmarkedEndOffset)));
+        createHeader(CLUSTER_HEADER, clusterId), createHeader(SUBSCRIPTION_HEADER, subscription));
   }
 
-  /** Returns whether the value of {@code record} is a result that this cluster scored. */
-  boolean isOwnResult(ConsumerRecord<byte[], byte[]> record) {
-    return ResultJson.isResult(record.value())
-        && isOwnResult(record.headers(), ResultJson.decodeOffset(record.value()));
-  }
-
-  /** Returns whether this cluster scored the exported result at {@code offset}. */
-  boolean isOwnResult(Headers headers, long offset) {
-    String resultClusterId = findHeader(headers, CLUSTER_HEADER);
-    return resultClusterId == null ? offset < unmarkedEndOffset : resultClusterId.equals(clusterId);
+  /** Returns whether this cluster scored an exported result, or empty if that names no cluster. */
+  Optional<Boolean> isOwnResult(Headers headers) {
+    return Optional.ofNullable(findHeader(headers, CLUSTER_HEADER)).map(clusterId::equals);
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -43,7 +44,7 @@ final class PositionReader implements AutoCloseable {
    * filter}. All {@code candidates} are names in this reader's topic.
    */
   Optional<PositionTopic> findLastWritten(
-      List<PositionTopic> candidates, BiPredicate<PositionTopic, PositionRecord> filter) {
+      List<PositionTopic> candidates, Predicate<PositionRecord> filter) {
     AtomicReference<@Nullable PositionTopic> found = new AtomicReference<>();
     scanBackwards(
         fetchFirstOffset(),
@@ -56,7 +57,7 @@ final class PositionReader implements AutoCloseable {
                 for (PositionTopic candidate : candidates) {
                   candidate
                       .decodeRecord(record)
-                      .filter(decoded -> filter.test(candidate, decoded))
+                      .filter(filter)
                       .ifPresent(_ -> found.set(candidate));
                 }
               });
@@ -159,10 +160,6 @@ final class PositionReader implements AutoCloseable {
     }
     if (ResultJson.isResult(record.value())) {
       position.applyOtherResult(record.value());
-    }
-    PositionOwner owner = PositionOwner.decodeHeaders(record.headers());
-    if (owner != null) {
-      position.applyOtherOwner(owner);
     }
   }
 }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * @param writerLimit see {@link WriterFencing}
- * @param owner null if an earlier release wrote the record
+ * @param owner null before the {@link PositionMigration}
  */
 @SuppressWarnings("ArrayRecordComponent")
 record PositionRecord(
@@ -70,8 +70,8 @@ record PositionRecord(
         : Bytes.concat(name, new byte[] {0, FORMAT, (byte) writerLimit, (byte) shardMask});
   }
 
-  PositionRecord withOwner(PositionOwner newOwner) {
-    return new PositionRecord(shardMask, writerLimit, lastResult, newOwner, history);
+  PositionRecord withHeaders(PositionOwner newOwner, PositionHistory newHistory) {
+    return new PositionRecord(shardMask, writerLimit, lastResult, newOwner, newHistory);
   }
 
   IntStream listShards() {

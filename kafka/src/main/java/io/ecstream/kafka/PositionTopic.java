@@ -45,8 +45,35 @@ final class PositionTopic {
     this.nameBytes = name.getBytes(UTF_8);
   }
 
+  /**
+   * Creates or checks the topic, and returns the position of {@code owner} in it. A position has
+   * the name of its subscription. That of "export:TOPIC" has the name "default", unless its last
+   * record is stored under "export:TOPIC".
+   */
+  static PositionTopic openTopic(
+      KafkaClients kafka,
+      Admin admin,
+      ExportOptions options,
+      PositionOwner owner,
+      ConnectorListener listener)
+      throws InterruptedException {
+    PositionTopic namedTopic = new PositionTopic(options.topic(), options.subscription());
+    namedTopic.prepareTopic(kafka, admin, listener);
+    if (!options.hasOwnSubscription()) {
+      return namedTopic;
+    }
+    PositionTopic defaultTopic = new PositionTopic(options.topic(), "default");
+    try (PositionReader reader = new PositionReader(kafka, admin, defaultTopic)) {
+      return reader
+          .findLastWritten(
+              List.of(defaultTopic, namedTopic),
+              record -> record.owner() == null || owner.equals(record.owner()))
+          .orElse(defaultTopic);
+    }
+  }
+
   /** Creates the topic, or checks that the existing one keeps its records. */
-  void prepareTopic(KafkaClients kafka, Admin admin, ConnectorListener listener)
+  private void prepareTopic(KafkaClients kafka, Admin admin, ConnectorListener listener)
       throws InterruptedException {
     int resultReplicaCount =
         KafkaClients.countReplicas(KafkaClients.describeTopic(admin, resultTopic));

@@ -1,10 +1,15 @@
 package io.ecstream.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.ImmutableLongArray;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.Subscriber;
+import io.ecstream.config.SubscriptionRequests;
 import io.ecstream.kafka.format.ResultJson;
+import io.ecstream.protocol.v1.StreamFilter;
+import io.ecstream.protocol.v1.Subscription;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
@@ -12,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -26,14 +32,22 @@ import org.apache.kafka.common.header.Header;
  * are compared by stream, id and label, with their multiplicity. The results of other clusters do
  * not count, since their offsets are unrelated.
  *
+ * <p>A record that matches no result stands for a lost event, which would get a second result if it
+ * were sent again later. So the run fails before it writes, unless the user abandons those events.
+ *
  * <p>The subscription is committed last, so an interrupted run finds its own records when it is
  * repeated. Until then each transaction marks the position, so that the ordinary export refuses it.
  */
 final class Reconciler {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
 
+  private final ExportServices services;
   private final ClientConfig cluster;
   private final PositionOwner owner;
+  private final OwnResults ownResults;
+  private final Subscription subscription;
+  private final Set<String> filteredStreams;
+  private final boolean abandonsLostEvents;
   private final String topic;
   private final List<Header> resultHeaders;
   private final MatchedRecords matchedRecords;
@@ -47,31 +61,49 @@ final class Reconciler {
   /** How many of the results with each hash the topic has, at the index of the first. */
   private int[] exportedCounts = {};
 
+  private boolean hasOwnPosition;
+  private boolean hasForeignPosition;
   private long skippedCount;
 
-  Reconciler(PositionCheck check, PositionTopic positionTopic) {
+  Reconciler(ExportServices services, PositionCheck check, ExportOptions.Reconcile action) {
+    PositionTopic positionTopic = services.positionTopic();
+    this.services = services;
+    this.ownResults =
+        new OwnResults(check.owner(), check.getCommittedOffset(), action.unmarkedResults());
+    this.subscription = check.subscription();
+    this.filteredStreams = Set.copyOf(subscription.getFilter().getNamesList());
+    this.abandonsLostEvents = action.abandonsLostEvents();
     this.cluster = check.cluster();
     this.owner = check.owner();
     this.topic = check.topic();
     this.resultHeaders = check.createResultHeaders(positionTopic);
     this.matchedRecords = new MatchedRecords(cluster, owner.subscription(), positionTopic);
-    this.retentionCheck = new RetentionCheck(check, positionTopic);
+    this.retentionCheck = new RetentionCheck(check, positionTopic, ownResults);
     this.firstOffset = check.getCommittedOffset();
     this.endOffset = check.resultCount();
   }
 
-  void reconcileTopic(
-      KafkaClients kafka, Admin admin, TransactionWriter writer, ConnectorListener listener)
-      throws InterruptedException {
+  void reconcileTopic(TransactionWriter writer) throws InterruptedException {
     byte[] lastResult = hashClusterResults();
-    // A cluster without events is new, so none of the topic's results are its own.
-    long topicCount =
-        endOffset == 0
-            ? 0
-            : countExportedResults(kafka, admin, writer, ResultJson.decodeOffset(lastResult));
+    matchedRecords.loadRecords(
+        services.kafka(), services.admin(), firstOffset, this::applyPosition);
+    // A new cluster that takes over the topic has no results in it, so the topic need not be read.
+    boolean isNewCluster = endOffset == 0 && hasForeignPosition && !hasOwnPosition;
+    long lostCount =
+        isNewCluster ? 0 : matchExportedResults(writer, ResultJson.decodeOffset(lastResult));
+    if (lostCount > 0 && !abandonsLostEvents) {
+      throw new IllegalArgumentException(
+          String.format(
+              Locale.ROOT,
+              "topic '%s' has %,d results of events that subscription '%s' lacks, so --reconcile has written nothing. Send the lost events again, and repeat it. If they will never be sent again, pass --abandon-lost-events; any later copy then counts as a new event",
+              topic,
+              lostCount,
+              owner.subscription()));
+    }
+    ConnectorListener listener = services.listener();
     // A run without an unmatched result writes none, so it cannot repeat one.
     if (Arrays.stream(exportedCounts).sum() < eventHashes.length) {
-      retentionCheck.checkTopic(admin);
+      retentionCheck.checkTopic(services.admin());
     }
     try (Subscriber subscriber = Subscriber.open(cluster, owner.subscription(), firstOffset)) {
       ResultRecords records = createRecords(subscriber, this::skipIfExported);
@@ -86,18 +118,23 @@ final class Reconciler {
       long nextOffset = ResultJson.decodeOffset(lastResult) + 1;
       matchedRecords.storeRecords(writer, nextOffset, subscriber.getHistoryToken());
       writer.writePositions(createPositions(lastResult, subscriber, false));
+      services.binding().bindSubscription(subscription);
       subscriber.commit(nextOffset);
     }
     listener.onSkip(
         String.format(Locale.ROOT, "%,d results, whose events have one in Kafka", skippedCount));
-    if (topicCount > skippedCount) {
-      listener.onWarning(
-          String.format(
-              Locale.ROOT,
-              "topic '%s' has %,d results of events that subscription '%s' lacks; if those events are sent again, each gets a second result",
-              topic,
-              topicCount - skippedCount,
-              owner.subscription()));
+    if (lostCount > 0) {
+      listener.onSkip(
+          String.format(Locale.ROOT, "%,d lost events, whose results remain in Kafka", lostCount));
+    }
+  }
+
+  private void applyPosition(ConsumerRecord<byte[], byte[]> record) {
+    retentionCheck.applyPosition(record);
+    if (endOffset == 0 && ResultJson.isResult(record.value())) {
+      boolean isOwn = ownResults.includesRecord(record);
+      hasOwnPosition |= isOwn;
+      hasForeignPosition |= !isOwn;
     }
   }
 
@@ -132,19 +169,18 @@ final class Reconciler {
     return lastResult;
   }
 
-  /** Reads the whole topic, and returns how many results pass {@link #isComparable}. */
-  private long countExportedResults(
-      KafkaClients kafka, Admin admin, TransactionWriter writer, long lastOffset)
+  /** Reads the whole topic, and returns how many comparable records match no result. */
+  private long matchExportedResults(TransactionWriter writer, long lastOffset)
       throws InterruptedException {
-    matchedRecords.loadRecords(kafka, admin, firstOffset, retentionCheck::applyPosition);
+    Admin admin = services.admin();
     int partitionCount = KafkaClients.describeTopic(admin, topic).partitions().size();
     Map<TopicPartition, Long> unreachedEnds = new HashMap<>();
     List<TopicPartition> partitions =
         IntStream.range(0, partitionCount)
             .mapToObj(index -> new TopicPartition(topic, index))
             .toList();
-    long resultCount = 0;
-    try (Consumer<byte[], byte[]> consumer = kafka.createConsumer()) {
+    long lostCount = 0;
+    try (Consumer<byte[], byte[]> consumer = services.kafka().createConsumer()) {
       consumer.assign(partitions);
       consumer.seekToEnd(partitions); // The check needs a position for every assigned partition.
       for (TopicPartition partition : partitions) {
@@ -157,9 +193,8 @@ final class Reconciler {
             KafkaClients.pollOrFail(consumer, POLL_TIMEOUT)) {
           retentionCheck.applyResult(record);
           if (isComparable(record)) {
-            resultCount++;
-            if (matchResult(record.value())
-                && ResultJson.decodeOffset(record.value()) > lastOffset) {
+            lostCount += matchResult(record.value()) ? 0 : 1;
+            if (ResultJson.decodeOffset(record.value()) > lastOffset) {
               matchedRecords.addRecord(record);
             }
           }
@@ -167,14 +202,30 @@ final class Reconciler {
         unreachedEnds.entrySet().removeIf(end -> consumer.position(end.getKey()) >= end.getValue());
       }
     }
-    return resultCount;
+    return lostCount;
   }
 
-  /** Returns whether {@code record} stands for a result of this cluster from firstOffset on. */
+  /** Returns whether {@code record} stands for a result of the subscription from firstOffset on. */
   private boolean isComparable(ConsumerRecord<byte[], byte[]> record) {
-    return owner.isOwnResult(record)
+    return ownResults.includesRecord(record)
+        && passesFilter(record)
         && ResultJson.decodeOffset(record.value()) >= firstOffset
         && !matchedRecords.isLoaded(record);
+  }
+
+  /** Subscriptions with other filters can have written to the topic. The key is the stream. */
+  private boolean passesFilter(ConsumerRecord<byte[], byte[]> record) {
+    StreamFilter filter = subscription.getFilter();
+    if (record.key() == null
+        || (filter.getUnlabelledOnly() && ResultJson.hasLabel(record.value()))) {
+      return false;
+    }
+    if (SubscriptionRequests.countEntries(filter) == 0) {
+      return true;
+    }
+    String stream = new String(record.key(), UTF_8);
+    return filteredStreams.contains(stream)
+        || filter.getPrefixesList().stream().anyMatch(stream::startsWith);
   }
 
   /** Returns whether the cluster has a result of this event that no other record stands for. */

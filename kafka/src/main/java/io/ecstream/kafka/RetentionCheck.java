@@ -21,6 +21,7 @@ import org.apache.kafka.common.IsolationLevel;
 final class RetentionCheck {
   private final PositionCheck check;
   private final PositionTopic positionTopic;
+  private final OwnResults ownResults;
   private final long firstOffset;
 
   /** By shard, the topic's last sampled end offsets before the shard passed firstOffset. */
@@ -38,7 +39,8 @@ final class RetentionCheck {
   private long exportedEndOffset;
   private boolean hasSeveralWriters;
 
-  RetentionCheck(PositionCheck check, PositionTopic positionTopic) {
+  RetentionCheck(PositionCheck check, PositionTopic positionTopic, OwnResults ownResults) {
+    this.ownResults = ownResults;
     this.check = check;
     this.positionTopic = positionTopic;
     this.firstOffset = check.getCommittedOffset();
@@ -47,15 +49,13 @@ final class RetentionCheck {
 
   /** Applies the next record of the position topic. */
   void applyPosition(ConsumerRecord<byte[], byte[]> record) {
-    if (!check.owner().isOwnResult(record)) {
+    PositionRecord position = positionTopic.decodeRecord(record).orElse(null);
+    // Only a subscription without a position continues the results of the other subscriptions.
+    if ((position == null && !check.position().isEmpty()) || !ownResults.includesRecord(record)) {
       return;
     }
     long nextOffset = ResultJson.decodeOffset(record.value()) + 1;
-    PositionRecord position = positionTopic.decodeRecord(record).orElse(null);
-    // A subscription without a position continues the results of the other subscriptions.
-    if (position != null || check.position().isEmpty()) {
-      exportedEndOffset = Math.max(exportedEndOffset, nextOffset);
-    }
+    exportedEndOffset = Math.max(exportedEndOffset, nextOffset);
     if (position == null) {
       return;
     }
@@ -68,7 +68,7 @@ final class RetentionCheck {
 
   /** Applies a record of the result topic. */
   void applyResult(ConsumerRecord<byte[], byte[]> record) {
-    if (record.key() == null || !check.owner().isOwnResult(record)) {
+    if (record.key() == null || !ownResults.includesRecord(record)) {
       return;
     }
     long offset = ResultJson.decodeOffset(record.value());
@@ -105,7 +105,7 @@ final class RetentionCheck {
       long startOffset = startOffsets.get(partition);
       if (startOffset > findLowestOffset(samples, partition) && !hasEarlierResults(partition)) {
         throw new IllegalArgumentException(
-            "topic '%s', partition %d: Kafka has deleted the records below offset %d, which may include results of subscription '%s' from its offset %d on, so --reconcile could repeat them and has written nothing. To continue without the unconsumed results, save them with 'ecstream consume --subscription %4$s --count %d --output FILE' while no events arrive, and run --reconcile again. To export all of them, pass a new --topic and --subscription %4$s"
+            "topic '%s', partition %d: Kafka has deleted the records below offset %d, which may include results of subscription '%s' from its offset %d on, so --reconcile could repeat them and has written nothing. To continue without the unconsumed results, save them with 'ecstream consume --subscription %4$s --count %d --output FILE' while no events arrive, and run --reconcile --abandon-lost-events. To export all of them, pass a new --topic and --subscription %4$s, the first time with --move"
                 .formatted(
                     check.topic(),
                     partition,

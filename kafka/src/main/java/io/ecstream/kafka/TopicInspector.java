@@ -21,7 +21,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
 
 /** Reads the metadata of the topic that has a given name and id. Thread-safe. */
-final class TopicInspector {
+public final class TopicInspector {
   /** The greatest age of the partition count that an import uses. */
   static final Duration REFRESH_INTERVAL = Duration.ofSeconds(5);
 
@@ -31,10 +31,33 @@ final class TopicInspector {
   private final SharedCall<TopicDescription> descriptions;
 
   TopicInspector(Admin admin, String topic, Uuid topicId) {
+    this(admin, topic, topicId, () -> KafkaClients.describeTopic(admin, topic));
+  }
+
+  private TopicInspector(
+      Admin admin, String topic, Uuid topicId, SharedCall.Call<TopicDescription> describeTopic) {
     this.admin = admin;
     this.topic = topic;
     this.topicId = topicId;
-    this.descriptions = new SharedCall<>(() -> KafkaClients.describeTopic(admin, topic));
+    this.descriptions = new SharedCall<>(describeTopic);
+  }
+
+  /**
+   * Returns an inspector of the current topic with that name, which also asks the partitions'
+   * leaders for the topic id. Any broker can describe a topic, also one with old metadata.
+   */
+  public static TopicInspector openVerified(Admin admin, BrokerPoller poller, String topic)
+      throws InterruptedException {
+    SharedCall.Call<TopicDescription> describeTopic =
+        () -> {
+          TopicDescription description = KafkaClients.describeTopic(admin, topic);
+          if (poller.fetchTopicIds(findLeaders(description).values(), topic).stream()
+              .anyMatch(id -> !id.equals(description.topicId()))) {
+            throw createRecreationException(topic);
+          }
+          return description;
+        };
+    return new TopicInspector(admin, topic, describeTopic.fetchValue().topicId(), describeTopic);
   }
 
   String getName() {
@@ -60,9 +83,7 @@ final class TopicInspector {
   TopicDescription describeSameTopic() throws InterruptedException {
     TopicDescription description = descriptions.fetchValue();
     if (!description.topicId().equals(topicId)) {
-      throw new KafkaException(
-          "topic '%s' was deleted and created again; import it under a new --producer-id"
-              .formatted(topic));
+      throw createRecreationException(topic);
     }
     return description;
   }
@@ -114,5 +135,11 @@ final class TopicInspector {
   List<Long> fetchStableOffsets(int partitionCount) throws InterruptedException {
     return KafkaClients.fetchOffsets(
         admin, topic, partitionCount, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
+  }
+
+  private static KafkaException createRecreationException(String topic) {
+    return new KafkaException(
+        "topic '%s' was deleted and created again; import it under a new --producer-id"
+            .formatted(topic));
   }
 }

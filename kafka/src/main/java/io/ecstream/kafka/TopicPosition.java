@@ -181,7 +181,22 @@ final class TopicPosition {
       if (partition % ImportCursors.SHARD_COUNT != shard) {
         nextOffsets.set(partition, new OffsetAndMetadata(0));
         backlogEnds.remove(partition);
+        lastRecords.remove(partition);
       }
+    }
+  }
+
+  /** Replaces the partitions of {@code shard} with those of {@code source}. */
+  void copyShard(TopicPosition source, int shard) {
+    while (getPartitionCount() < source.getPartitionCount()) {
+      addPartition(0);
+    }
+    for (int partition = shard;
+        partition < source.getPartitionCount();
+        partition += ImportCursors.SHARD_COUNT) {
+      nextOffsets.set(partition, source.getNextOffset(partition));
+      backlogEnds.compute(partition, (index, _) -> source.getBacklogEnd(index));
+      lastRecords.compute(partition, (index, _) -> source.getLastRecord(index));
     }
   }
 
@@ -190,7 +205,11 @@ final class TopicPosition {
   }
 
   void addPartition(long firstOffset) {
-    nextOffsets.add(new OffsetAndMetadata(firstOffset));
+    addPartition(new OffsetAndMetadata(firstOffset));
+  }
+
+  void addPartition(OffsetAndMetadata next) {
+    nextOffsets.add(next);
   }
 
   OffsetAndMetadata getNextOffset(int partition) {

@@ -11,6 +11,14 @@ import com.google.protobuf.ByteString;
 record TopicSample(ByteString endOffsets, ByteString stableOffsets) {
   static final TopicSample EMPTY = new TopicSample(ByteString.EMPTY, ByteString.EMPTY);
 
+  /** Bounds the two varints of a partition in a {@link TopicPosition}, and its partition count. */
+  private static final int MAX_PARTITION_BYTES = 20;
+
+  static ByteString encodeOffsets(TopicPosition offsets) {
+    return offsets.toCursor(
+        TopicPosition.HEADER_BYTES + MAX_PARTITION_BYTES * offsets.getPartitionCount());
+  }
+
   /** For a writer that verifies its markers itself, and leaves none to {@link AbortedResults}. */
   TopicSample omitStableOffsets() {
     return new TopicSample(endOffsets, ByteString.EMPTY);

@@ -82,6 +82,19 @@ final class TransactionInspector {
     }
   }
 
+  /** Returns those {@code partitions} that are still blocked {@code timeout} after the start. */
+  List<TopicPartition> findBlockedPartitions(Set<TopicPartition> partitions, Duration timeout)
+      throws InterruptedException {
+    while (true) {
+      List<TopicPartition> blocked =
+          fetchBlockedPartitions().stream().filter(partitions::contains).toList();
+      if (blocked.isEmpty() || fetchNanos - startNanos > timeout.toNanos()) {
+        return blocked;
+      }
+      Thread.sleep(RETRY_INTERVAL);
+    }
+  }
+
   /**
    * Throws if the last fetch found {@code blockedPartitions} over {@code timeout} after the start.
    */

@@ -41,7 +41,7 @@ final class TransactionRepair {
   TransactionRepair(
       ExportServices services, TransactionWriter writer, List<Assignment> otherShares) {
     this.services = services;
-    this.options = services.selector().options();
+    this.options = services.options();
     this.writer = writer;
     PositionTopic topic = services.positionTopic();
     sharesById.put(topic.getTransactionalId(writer.getShare()), writer.getShare());
@@ -122,7 +122,6 @@ final class TransactionRepair {
     boolean isCommitted = lookup.isCommitted(transaction);
     markerWriter.writeMarker(transaction.partition(), isCommitted);
     services
-        .selector()
         .listener()
         .onWarning(
             "%s; the export has %s it"
@@ -178,7 +177,7 @@ final class TransactionRepair {
         && getShare(transaction).includesShard(ExportPosition.computeShard(record.key()))
         && (record.offset() == transaction.startOffset()
             || (Objects.equals(record.headers().lastHeader(PositionTopic.NAME_HEADER), nameHeader)
-                && (clusterId == null || clusterId.equals(services.selector().clusterId()))));
+                && (clusterId == null || clusterId.equals(services.owner().clusterId()))));
   }
 
   private Assignment getShare(OpenTransaction transaction) {

@@ -11,6 +11,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 
@@ -22,23 +23,22 @@ import org.jspecify.annotations.Nullable;
 final class TruncationMonitor implements AutoCloseable {
   private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
 
-  /** Bounds the two varints of a partition in a {@link TopicPosition}, and its partition count. */
-  private static final int MAX_PARTITION_BYTES = 20;
-
   private final KafkaClients kafka;
   private final Admin admin;
   private final String topic;
+  private final Uuid topicId;
   private final Lock refreshLock = new ReentrantLock();
   private final Thread thread;
   private volatile TopicSample sample;
   private volatile @Nullable RuntimeException failure;
 
   /** Validates {@code storedEndOffsets}, which are those of an earlier {@link TopicSample}. */
-  TruncationMonitor(KafkaClients kafka, Admin admin, String topic, ByteString storedEndOffsets)
+  TruncationMonitor(ExportServices services, ByteString storedEndOffsets)
       throws InterruptedException {
-    this.kafka = kafka;
-    this.admin = admin;
-    this.topic = topic;
+    this.kafka = services.kafka();
+    this.admin = services.admin();
+    this.topic = services.options().topic();
+    this.topicId = services.binding().getDestination().topicId();
     this.sample = new TopicSample(storedEndOffsets, ByteString.EMPTY);
     refreshEndOffsets();
     this.thread = Thread.ofPlatform().daemon().name("kafka-truncation").start(this::repeatRefresh);
@@ -58,8 +58,13 @@ final class TruncationMonitor implements AutoCloseable {
     refreshLock.lockInterruptibly();
     try {
       var description = KafkaClients.describeTopic(admin, topic);
+      if (!description.topicId().equals(topicId)) {
+        throw new IllegalArgumentException(
+            "topic '%s' was deleted and created again, so the exported results are lost; to continue with the new topic, run the export once with --move"
+                .formatted(topic));
+      }
       int partitionCount = description.partitions().size();
-      TopicInspector inspector = new TopicInspector(admin, topic, description.topicId());
+      TopicInspector inspector = new TopicInspector(admin, topic, topicId);
       Map<Integer, OffsetAndMetadata> ends =
           KafkaClients.awaitResult(inspector.requestEndOffsets(IntStream.range(0, partitionCount)));
       List<Long> lastStableOffsets = inspector.fetchStableOffsets(partitionCount);
@@ -77,9 +82,9 @@ final class TruncationMonitor implements AutoCloseable {
           stableOffsets.setNextOffset(partition, previous);
         }
       }
-      int maxBytes =
-          TopicPosition.HEADER_BYTES + MAX_PARTITION_BYTES * endOffsets.getPartitionCount();
-      sample = new TopicSample(endOffsets.toCursor(maxBytes), stableOffsets.toCursor(maxBytes));
+      sample =
+          new TopicSample(
+              TopicSample.encodeOffsets(endOffsets), TopicSample.encodeOffsets(stableOffsets));
     } finally {
       refreshLock.unlock();
     }

@@ -14,11 +14,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
+import org.apache.kafka.clients.ClientDnsLookup;
+import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +37,9 @@ import org.jspecify.annotations.Nullable;
 final class BootstrapServers {
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(1);
 
-  private final List<String> configuredAddresses;
+  private final List<String> configuredNames;
+  private final boolean resolvesCanonicalNames;
+  private List<String> configuredAddresses;
   private final CopyOnWriteArrayList<String> addresses;
 
   private final Set<String> isolatedAddresses = new HashSet<>();
@@ -49,10 +56,15 @@ final class BootstrapServers {
 
   private volatile CompletableFuture<String> nextIsolation = new CompletableFuture<>();
 
-  /** {@code configuredAddresses} are separated by commas. */
-  BootstrapServers(String configuredAddresses) {
-    this.configuredAddresses =
-        Splitter.on(',').trimResults().omitEmptyStrings().splitToList(configuredAddresses);
+  /**
+   * @param configuredNames are separated by commas
+   * @param resolvesCanonicalNames replace each of those with the canonical names of its hosts
+   */
+  BootstrapServers(String configuredNames, boolean resolvesCanonicalNames) {
+    this.configuredNames =
+        Splitter.on(',').trimResults().omitEmptyStrings().splitToList(configuredNames);
+    this.resolvesCanonicalNames = resolvesCanonicalNames;
+    this.configuredAddresses = resolveNames().orElse(this.configuredNames);
     this.addresses = new CopyOnWriteArrayList<>(this.configuredAddresses);
   }
 
@@ -116,6 +128,7 @@ final class BootstrapServers {
       newIsolatedAddresses = Sets.difference(Sets.difference(selfListed, connected), liveAddresses);
     }
     if (liveAddresses.isEmpty()) {
+      configuredAddresses = resolveNames().orElse(configuredAddresses);
       addresses.addAllAbsent(configuredAddresses);
       return; // The command's own clients report a failure that persists.
     }
@@ -132,6 +145,24 @@ final class BootstrapServers {
       CompletableFuture<String> isolation = nextIsolation;
       nextIsolation = new CompletableFuture<>();
       isolation.complete(String.join(",", newIsolatedAddresses));
+    }
+  }
+
+  /** Returns empty unless canonical names are required, and the name service has one. */
+  private Optional<List<String>> resolveNames() {
+    if (!resolvesCanonicalNames) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(
+          ClientUtils.parseAndValidateAddresses(
+                  configuredNames, ClientDnsLookup.RESOLVE_CANONICAL_BOOTSTRAP_SERVERS_ONLY)
+              .stream()
+              .map(address -> Utils.formatAddress(address.getHostString(), address.getPort()))
+              .distinct()
+              .toList());
+    } catch (ConfigException _) {
+      return Optional.empty(); // The command's clients report an invalid or unknown name.
     }
   }
 

@@ -18,7 +18,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** {@code ecstream kafka export}. */
@@ -48,37 +47,23 @@ final class ExportCommand implements Callable<Integer> {
           "Omit the results of labelled events. The first start creates export:TOPIC with this option.")
   private boolean isUnlabelledOnly;
 
-  @Option(
-      names = "--count",
-      paramLabel = "N",
-      description =
-          "Exit once the results below offset N are in Kafka. Default: run until stopped.")
-  private long endOffset = Long.MAX_VALUE;
-
-  @Option(
-      names = "--reconcile",
-      description =
-          "After a restore, write the results whose events have none in the topic, and exit.")
-  private boolean reconciles;
+  @Mixin private ExportActionOptions actionOptions;
+  @Mixin private UncleanElectionOption electionOption;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (endOffset < 0) {
-      throw new ParameterException(
-          spec.commandLine(), "--count must not be negative, found " + endOffset);
-    }
-    if (reconciles && spec.commandLine().getParseResult().hasMatchedOption("--count")) {
-      throw new ParameterException(
-          spec.commandLine(),
-          "--reconcile compares all unconsumed results, and cannot be combined with --count");
-    }
+    ExportOptions options =
+        new ExportOptions(
+            kafkaOptions.topic,
+            Objects.requireNonNullElse(
+                subscription, ExportOptions.formatOwnSubscription(kafkaOptions.topic)),
+            isUnlabelledOnly,
+            electionOption.allowsUncleanElection,
+            actionOptions.createAction());
     ClusterConfig config = configOption.readConfig();
     PrintWriter errors = spec.commandLine().getErr();
     PrometheusMeterRegistry registry =
         MonitoringOption.createRegistry("export", kafkaOptions.topic);
-    ExportOptions options =
-        new ExportOptions(
-            kafkaOptions.topic, subscription, isUnlabelledOnly, endOffset, reconciles);
     AtomicReference<KafkaExporter> current = new AtomicReference<>();
     try (var _ = kafkaOptions;
         ProgressReporter progress = new ProgressReporter(errors, "results exported");
@@ -98,10 +83,16 @@ final class ExportCommand implements Callable<Integer> {
                     options,
                     listener)) {
               current.set(exporter);
-              exporter.exportResults();
+              exporter.runAction();
             }
           });
-      progress.printSummary();
+      switch (options.action()) {
+        case ExportOptions.Export _, ExportOptions.Reconcile _ -> progress.printSummary();
+        case ExportOptions.Migrate _, ExportOptions.Move _ ->
+            errors.printf(
+                "subscription '%s' is bound to topic '%s'; start the export with --subscription %1$s%n",
+                options.subscription(), options.topic());
+      }
     }
     return 0;
   }

@@ -3,6 +3,7 @@ package io.ecstream.cli.kafka;
 import io.ecstream.cli.ConfigOption;
 import io.ecstream.cli.ProgressReporter;
 import io.ecstream.client.ClientConfig;
+import io.ecstream.config.ClusterConfigFile;
 import io.ecstream.kafka.ImportOptions;
 import io.ecstream.kafka.KafkaClients;
 import io.ecstream.kafka.KafkaImporter;
@@ -11,14 +12,17 @@ import io.ecstream.launcher.ClientConfigs;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 import picocli.CommandLine.TypeConversionException;
 
@@ -43,10 +47,18 @@ final class ImportCommand implements Callable<Integer> {
           "Where an unused producer id starts: earliest (the default), latest, a time such as 2027-01-08T13:00:00Z, or the output of 'kafka offsets'.")
   private StartPosition start = StartPosition.EARLIEST;
 
+  @Option(
+      names = "--move-from",
+      paramLabel = "FILE",
+      description =
+          "The configuration of the previous cluster. Stops its import permanently, and continues at its offsets.")
+  private @Nullable Path previousConfig;
+
   @Option(names = "--until-end", description = "Exit after the records present at the start.")
   private boolean stopsAtEnd;
 
   @Mixin private RecordOptions recordOptions;
+  @Mixin private UncleanElectionOption electionOption;
   @Mixin private ThreadOption threadOption;
   @Mixin private MonitoringOption monitoringOption;
 
@@ -57,10 +69,12 @@ final class ImportCommand implements Callable<Integer> {
             kafkaOptions.topic,
             producerIdOption.getProducerId(kafkaOptions.topic),
             start,
+            readPreviousCluster(),
             recordOptions.deadLetterTopic,
             stopsAtEnd,
             recordOptions.skipsInvalidRecords(),
             recordOptions.skipsDeleted,
+            electionOption.allowsUncleanElection,
             recordOptions::createFormat,
             threadOption.getImportThreadCount());
     PrintWriter errors = spec.commandLine().getErr();
@@ -86,6 +100,16 @@ final class ImportCommand implements Callable<Integer> {
       progress.printSummary();
     }
     return 0;
+  }
+
+  private @Nullable ClientConfig readPreviousCluster() {
+    if (previousConfig == null) {
+      return null;
+    }
+    if (spec.commandLine().getParseResult().hasMatchedOption("--from")) {
+      throw new ParameterException(spec.commandLine(), "--move-from sets the offsets; omit --from");
+    }
+    return ClientConfigs.create(ClusterConfigFile.read(ConfigOption.resolveFile(previousConfig)));
   }
 
   static final class StartConverter implements ITypeConverter<StartPosition> {

@@ -14,6 +14,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import org.apache.kafka.clients.ClientDnsLookup;
+import org.apache.kafka.clients.CommonClientConfigs;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -59,7 +61,17 @@ final class KafkaOptions implements AutoCloseable {
       properties.load(new StringReader(readPropertiesText(propertiesFile)));
       properties.forEach((key, value) -> settings.put(key.toString(), value.toString()));
     }
-    servers = new BootstrapServers(bootstrapServers);
+    // The clients also start at the names that the brokers advertise, which this lookup must not
+    // replace.
+    String lookupName = CommonClientConfigs.CLIENT_DNS_LOOKUP_CONFIG;
+    boolean resolvesCanonicalNames =
+        ClientDnsLookup.RESOLVE_CANONICAL_BOOTSTRAP_SERVERS_ONLY
+            .toString()
+            .equals(String.valueOf(settings.get(lookupName)).strip());
+    if (resolvesCanonicalNames) {
+      settings.remove(lookupName);
+    }
+    servers = new BootstrapServers(bootstrapServers, resolvesCanonicalNames);
     settings.put("bootstrap.servers", servers.getAddresses());
     KafkaClients clients = new KafkaClients(settings);
     discoveryThread = servers.startDiscovery(clients);

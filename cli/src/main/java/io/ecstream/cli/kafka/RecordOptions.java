@@ -1,11 +1,10 @@
 package io.ecstream.cli.kafka;
 
-import io.ecstream.config.fields.FieldNames;
-import io.ecstream.config.fields.FieldValues;
 import io.ecstream.kafka.format.EventFormat;
 import io.ecstream.protocol.v1.JobDescription;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The mixin that determines which records are valid events, and which may be skipped. */
@@ -24,15 +23,7 @@ final class RecordOptions {
       description = "Report records that Kafka deleted, compacted or lost, and continue.")
   boolean skipsDeleted;
 
-  @Option(
-      names = "--allow-absent-features",
-      description = "Treat an absent feature as a missing value.")
-  private boolean allowsAbsentFeatures;
-
-  @Option(
-      names = FieldValues.LABELS_WITHOUT_FEATURES_OPTION,
-      description = "Train on a labelled record whose features are all missing.")
-  private boolean allowsLabelsWithoutFeatures;
+  @Mixin private FormatOptions formatOptions;
 
   boolean skipsInvalidRecords() {
     return skipsInvalid || deadLetterTopic != null;
@@ -40,6 +31,6 @@ final class RecordOptions {
 
   /** {@code jobs} is the result of {@code ProducerInspector.fetchJobs}. */
   EventFormat createFormat(List<JobDescription> jobs) {
-    return new EventFormat(new FieldNames(jobs), allowsAbsentFeatures, allowsLabelsWithoutFeatures);
+    return formatOptions.createFormat(jobs);
   }
 }

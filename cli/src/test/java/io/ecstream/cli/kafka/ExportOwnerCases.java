@@ -9,26 +9,27 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.collect.ObjectArrays;
 import com.google.protobuf.ByteString;
 import io.ecstream.client.Result;
-import io.ecstream.testing.ExpectedFailure;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Headers;
 import org.junit.jupiter.api.Test;
 
 /** Which subscription an export reads, and which position it continues. */
 abstract class ExportOwnerCases extends KafkaFixture {
   @Test
   void leavesTheDefaultSubscriptionAloneAfterItsOwnWasDeleted() throws Exception {
-    consumeResults("default");
+    recreateDefaultSubscription();
     produceEvents(2, ByteString.EMPTY);
     exportWithoutSubscription();
     runSuccessfully("subscription", "delete", cluster.getConfigOption(), getOwnName());
     produceEvents(1, ByteString.EMPTY);
 
     assertThat(runForFailure(listCountingArguments()))
-        .contains("belongs to subscription '" + getOwnName() + "', which does not exist");
+        .contains("subscription '" + getOwnName() + "' does not exist");
     assertThat(runForFailure(listCountingArguments("--subscription=default")))
         .contains("belongs to subscription '" + getOwnName() + "'", "--reconcile");
     assertThat(cluster.getPosition("default")).isEqualTo(firstOffset);
@@ -39,31 +40,36 @@ abstract class ExportOwnerCases extends KafkaFixture {
   }
 
   @Test
-  void continuesAPositionOfRelease030OnTheDefaultSubscription() throws Exception {
-    consumeResults("default");
+  void migratesAPositionOfRelease030ToTheNamedSubscription() throws Exception {
+    recreateDefaultSubscription();
     produceEvents(2, ByteString.EMPTY);
     sendResultOfEarlierRelease("default", readResults(1).getFirst());
 
-    // The first run stores the owner although it has no result to write.
-    runSuccessfully(listArguments("export", outputTopic, "--count=" + (firstOffset + 1)));
+    assertThat(runForFailure(listCountingArguments("--subscription=default")))
+        .contains("--migrate --subscription NAME");
+    assertThat(runCommand(listArguments("export", outputTopic, "--migrate")).errors())
+        .contains("--migrate needs --subscription");
+    assertThat(runForFailure(listMigrationArguments(outputTopic))).contains("has no position");
+    runSuccessfully(listMigrationArguments("default"));
+    runSuccessfully(listMigrationArguments("default"));
 
-    assertThat(exportWithoutSubscription()).contains("continues to read subscription 'default'");
+    Headers headers =
+        readRecords(List.of(new TopicPartition(outputTopic + ".position", 0))).getLast().headers();
+    assertThat(headers.lastHeader("ecstream.history").value()).isNotEmpty();
+    assertThat(headers.lastHeader("ecstream.stable-offsets").value()).isNotEmpty();
+    assertThat(runForFailure(listCountingArguments())).contains("pass --subscription default");
+    runSuccessfully(listCountingArguments("--subscription=default"));
     assertThat(readEventIds()).containsExactly(0L, 1L);
   }
 
   @Test
-  void refusesAPositionWithoutAnOwnerThatALaterReleaseMayHaveWritten() throws Exception {
-    consumeResults("default");
-    exportWithoutSubscription(); // Writes a heartbeat.
+  void refusesToMigrateAPositionOfAnotherHistory() throws Exception {
     produceEvents(2, ByteString.EMPTY);
-    sendResultOfEarlierRelease("default", readResults(1).getFirst());
-    runSuccessfully("subscription", "delete", cluster.getConfigOption(), getOwnName());
+    sendResultOfEarlierRelease(
+        outputTopic, new Result(firstOffset, 0, 0, "stream-0", 9, Double.NaN, 0.5));
 
-    assertThat(runForFailure(listCountingArguments())).contains("does not name its subscription");
-    assertThat(cluster.getPosition("default")).isEqualTo(firstOffset);
-
-    runSuccessfully(listCountingArguments("--subscription=default"));
-    assertThat(readEventIds()).containsExactly(0L, 1L);
+    assertThat(runForFailure(listMigrationArguments(outputTopic)))
+        .contains("differs", "--reconcile");
   }
 
   @Test
@@ -83,70 +89,67 @@ abstract class ExportOwnerCases extends KafkaFixture {
   }
 
   @Test
-  void sharesItsShardsAfterItsTopicWasCreatedAgain() throws Exception {
-    try (var first = MonitoredProcess.startCommand(listExportArguments())) {
+  void needsAMoveAfterItsTopicWasCreatedAgain() throws Exception {
+    try (var export = MonitoredProcess.startCommand(listExportArguments())) {
       produceEvents(1, ByteString.EMPTY);
       await().atMost(TIMEOUT).until(() -> cluster.getPosition(outputTopic) == firstOffset + 1);
-      sendSignal(first.process(), "STOP");
+      sendSignal(export.process(), "STOP");
       admin.deleteTopics(List.of(outputTopic)).all().get();
       createTopic(outputTopic);
-      sendSignal(first.process(), "CONT");
-
-      try (var second = MonitoredProcess.startCommand(listExportArguments())) {
-        second.waitForMetric("shards", "4");
-      }
+      sendSignal(export.process(), "CONT");
+      await().atMost(TIMEOUT).until(() -> !export.process().process().isAlive());
+      assertThat(export.logFile()).content().contains("created again", "--move");
     }
-  }
-
-  @Test
-  void keepsItsShardsBesideAnExportToAnotherKafkaCluster() throws Exception {
-    try (var otherBroker = startOtherBroker();
-        var first = MonitoredProcess.startCommand(listExportArguments())) {
-      first.waitForMetric("shards", "8");
-      try (var second = MonitoredProcess.startConnector(otherBroker, listExportArguments())) {
-        Process secondProcess = second.process().process();
-        await()
-            .atMost(TIMEOUT)
-            .until(() -> !secondProcess.isAlive() || first.fetchMetric("processes") > 1);
-
-        assertThat(first.fetchMetric("shards")).isEqualTo(8);
-        assertThat(secondProcess.exitValue()).isEqualTo(1);
-        assertThat(second.logFile()).content().contains("another Kafka cluster", "--subscription");
-      }
-      assertThat(
-              runForFailure(
-                  MonitoredProcess.replaceBroker(otherBroker, listExportArguments("--reconcile"))))
-          .contains("another Kafka cluster", "--subscription");
-    }
-  }
-
-  @Test
-  void movesToAnotherKafkaClusterAfterItHasStopped() throws Exception {
-    consumeResults("default");
-    produceEvents(1, ByteString.EMPTY);
-    exportWithoutSubscription();
     produceEvents(2, ByteString.EMPTY);
-    try (var otherBroker = startOtherBroker()) {
-      runSuccessfully(MonitoredProcess.replaceBroker(otherBroker, listCountingArguments()));
-    }
 
-    assertThat(cluster.getPosition(getOwnName())).isEqualTo(firstOffset + 3);
+    assertThat(runForFailure(listExportArguments())).contains("created again", "--move");
+    runSuccessfully(listExportArguments("--move"));
+    assertThat(listEventIds(exportRemainingResults())).containsExactly(0L, 1L);
   }
 
   @Test
-  @ExpectedFailure("an export to another Kafka cluster after a stop looks like a move")
-  void continuesAfterAnExportToAnotherKafkaClusterRanWhileItWasStopped() throws Exception {
-    consumeResults("default");
-    produceEvents(1, ByteString.EMPTY);
-    exportWithoutSubscription();
-    produceEvents(2, ByteString.EMPTY);
+  void writesToAnotherKafkaClusterOnlyAfterAMove() throws Exception {
     try (var otherBroker = startOtherBroker()) {
-      runCommand(MonitoredProcess.replaceBroker(otherBroker, listCountingArguments()));
+      produceEvents(1, ByteString.EMPTY);
+      exportRemainingResults();
+      produceEvents(2, ByteString.EMPTY);
+      for (String option : List.of("--count=" + (firstOffset + 3), "--reconcile")) {
+        assertThat(
+                runForFailure(
+                    MonitoredProcess.replaceBroker(otherBroker, listExportArguments(option))))
+            .contains("another Kafka cluster", "--subscription", "--move");
+      }
+
+      try (var oldExport = MonitoredProcess.startCommand(listExportArguments())) {
+        await().atMost(TIMEOUT).until(() -> cluster.getPosition(outputTopic) == firstOffset + 3);
+        assertThat(readEventIds()).containsExactly(0L, 0L, 1L);
+        sendSignal(oldExport.process(), "STOP");
+        runSuccessfully(MonitoredProcess.replaceBroker(otherBroker, listExportArguments("--move")));
+        produceEvents(4, ByteString.EMPTY);
+        sendSignal(oldExport.process(), "CONT");
+        await().atMost(TIMEOUT).until(() -> !oldExport.process().process().isAlive());
+        assertThat(oldExport.logFile()).content().contains("another Kafka cluster");
+      }
+
+      assertThat(cluster.getPosition(outputTopic)).isEqualTo(firstOffset + 3);
+      runSuccessfully(
+          MonitoredProcess.replaceBroker(
+              otherBroker, listExportArguments("--count=" + (firstOffset + 7))));
+      assertThat(readRecords(otherBroker, List.of(new TopicPartition(outputTopic, 0)))).hasSize(4);
     }
+  }
 
-    runCommand(listCountingArguments());
+  @Test
+  void bindsASubscriptionToOneTopicUntilItIsCreatedAgain() throws Exception {
+    Object[] otherArguments =
+        listArguments("export", inputTopic, "--subscription=" + outputTopic, "--count=0");
+    runSuccessfully(listExportArguments("--count=0"));
 
-    assertThat(readEventIds()).containsExactly(0L, 0L, 1L);
+    assertThat(runForFailure(otherArguments))
+        .contains("is exported to topic '" + outputTopic + "'");
+    runSuccessfully("subscription", "delete", cluster.getConfigOption(), outputTopic);
+    runSuccessfully("subscription", "create", cluster.getConfigOption(), "--at-end", outputTopic);
+    runSuccessfully(otherArguments);
   }
 
   @Test
@@ -157,7 +160,7 @@ abstract class ExportOwnerCases extends KafkaFixture {
     sendResultOfEarlierRelease("default", results.get(0));
     sendResultOfEarlierRelease(getOwnName(), results.get(1));
 
-    runSuccessfully(listCountingArguments("--subscription=" + getOwnName()));
+    runSuccessfully(listMigrationArguments(getOwnName()));
     produceEvents(1, ByteString.EMPTY);
     exportWithoutSubscription();
 
@@ -165,15 +168,14 @@ abstract class ExportOwnerCases extends KafkaFixture {
   }
 
   @Test
-  @ExpectedFailure("without an owner and a heartbeat, a position looks like one of release 0.3.0")
-  void leavesTheDefaultSubscriptionAloneAfterItsHeartbeatsWereDeletedToo() throws Exception {
+  void infersNoSubscriptionForAPositionWithoutAnOwner() throws Exception {
     consumeResults("default");
     runSuccessfully("subscription", "create", cluster.getConfigOption(), "--at-end", getOwnName());
     produceEvents(2, ByteString.EMPTY);
     sendResultOfEarlierRelease("default", readResults(1).getFirst());
     runSuccessfully("subscription", "delete", cluster.getConfigOption(), getOwnName());
 
-    runCommand(listCountingArguments());
+    assertThat(runForFailure(listCountingArguments())).contains("--migrate");
 
     assertThat(cluster.getPosition("default")).isEqualTo(firstOffset);
   }
@@ -200,5 +202,9 @@ abstract class ExportOwnerCases extends KafkaFixture {
   private Object[] listCountingArguments(String... options) throws InterruptedException {
     return listArguments(
         "export", outputTopic, ObjectArrays.concat(options, "--count=" + cluster.countEvents()));
+  }
+
+  private Object[] listMigrationArguments(String subscription) {
+    return listArguments("export", outputTopic, "--migrate", "--subscription=" + subscription);
   }
 }

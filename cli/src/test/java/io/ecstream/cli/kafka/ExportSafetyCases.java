@@ -13,7 +13,6 @@ import io.ecstream.client.Event;
 import io.ecstream.client.Producer;
 import io.ecstream.client.Result;
 import io.ecstream.kafka.format.ResultJson;
-import io.ecstream.testing.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -77,21 +76,24 @@ abstract class ExportSafetyCases extends KafkaFixture {
   }
 
   @Test
-  void continuesAPositionOfTheDefaultSubscription() throws Exception {
-    consumeResults("default");
+  void leavesTheDefaultSubscriptionOnlyByAReconciliation() throws Exception {
+    recreateDefaultSubscription();
     produceEvents(2, ByteString.EMPTY);
-    // Releases 0.2.0 and 0.3.0 stored this position without the option too.
     runSuccessfully(
         listArguments(
             "export", outputTopic, "--subscription=default", "--count=" + (firstOffset + 1)));
+    runSuccessfully(
+        "subscription", "create", cluster.getConfigOption(), "--at-end", "export:" + outputTopic);
 
-    assertThat(exportWithoutSubscription()).contains("continues to read subscription 'default'");
-    assertThat(cluster.getPosition("default")).isEqualTo(firstOffset + 2);
-
-    runSuccessfully("subscription", "create", cluster.getConfigOption(), "export:" + outputTopic);
+    assertThat(runForFailure(listArguments("export", outputTopic)))
+        .contains("belongs to subscription 'default'", "--reconcile");
+    runSuccessfully(
+        listArguments(
+            "export", outputTopic, "--subscription=default", "--count=" + (firstOffset + 2)));
     produceEvents(1, ByteString.EMPTY);
-    consumeResults("default");
+    runSuccessfully(listArguments("export", outputTopic, "--reconcile"));
     exportWithoutSubscription();
+
     assertThat(readEventIds()).containsExactly(0L, 1L, 0L);
   }
 
@@ -104,17 +106,19 @@ abstract class ExportSafetyCases extends KafkaFixture {
       Result result =
           new Result(
               firstOffset + index, 0, 0, "stream-0", exportedIds.get(index), Double.NaN, 0.5);
-      String value = new String(ResultJson.encodeResult(result), UTF_8);
-      producer.send(new ProducerRecord<>(outputTopic, "stream-0", value)).get();
-      producer.send(new ProducerRecord<>(outputTopic + ".position", outputTopic, value)).get();
+      sendOwnResult(result);
     }
     produceEvents(3, ByteString.EMPTY);
     assertThat(runForFailure(listExportArguments())).contains("has only", "--reconcile");
     produceEvents(4, ByteString.EMPTY);
     assertThat(runForFailure(listExportArguments())).contains("differs", "--reconcile");
 
-    assertThat(runSuccessfully(listExportArguments("--reconcile")).errors())
-        .contains("skipped: 3 results", "has 1 results of events");
+    assertThat(runForFailure(listExportArguments("--reconcile")))
+        .contains("has 1 results of events", "--abandon-lost-events");
+    assertThat(readEventIds()).isEqualTo(exportedIds);
+    assertThat(
+            runSuccessfully(listExportArguments("--reconcile", "--abandon-lost-events")).errors())
+        .contains("skipped: 3 results", "skipped: 1 lost events");
     runSuccessfully(listExportArguments("--reconcile"));
     produceEvents(1, ByteString.EMPTY);
 
@@ -123,24 +127,59 @@ abstract class ExportSafetyCases extends KafkaFixture {
   }
 
   @Test
-  @ExpectedFailure("an event that is sent again cannot be told from a new one with the same id")
-  void writesNoSecondResultForAnEventThatIsSentAgainAfterTheReconciliation() throws Exception {
+  void refusesToReconcileUntilALostEventIsSentAgain() throws Exception {
     produceEvents(1, ByteString.EMPTY);
-    sendResultOfEarlierRelease(outputTopic, readResults(1).getFirst());
-    sendResultOfEarlierRelease(
-        outputTopic, new Result(firstOffset + 1, 0, 0, "stream-1", 1, 1, 0.5));
-    runSuccessfully(listExportArguments("--reconcile"));
+    sendOwnResult(readResults(1).getFirst());
+    sendOwnResult(new Result(firstOffset + 1, 0, 0, "stream-1", 1, 1, 0.5));
 
+    assertThat(runForFailure(listExportArguments("--reconcile"))).contains("Send the lost events");
     sendEvent(1, 1);
     runSuccessfully(listImportArguments("--until-end", "--producer-id=" + outputTopic));
+    runSuccessfully(listExportArguments("--reconcile"));
 
     assertThat(listEventIds(exportRemainingResults())).containsExactlyInAnyOrder(0L, 1L);
   }
 
   @Test
+  void countsNoResultOutsideItsFilterAsLost() throws Exception {
+    String config = cluster.getConfigOption();
+    runSuccessfully("subscription", "delete", config, outputTopic);
+    runSuccessfully(
+        "subscription",
+        "create",
+        config,
+        "--at-end",
+        "--unlabelled-only",
+        "--stream-prefix=stream-",
+        outputTopic);
+    sendOwnResult(new Result(firstOffset, 0, 0, "other", 7, Double.NaN, 0.5));
+    sendOwnResult(new Result(firstOffset + 1, 0, 0, "stream-0", 8, 1, 0.5));
+    sendOwnResult(new Result(firstOffset + 2, 0, 0, "stream-0", 0, Double.NaN, 0.5));
+
+    assertThat(runForFailure(listExportArguments("--reconcile")))
+        .contains("has 1 results of events");
+    produceEvents(2, ByteString.EMPTY);
+    runSuccessfully(listExportArguments("--reconcile"));
+
+    assertThat(readEventIds()).containsExactlyInAnyOrder(7L, 8L, 0L, 1L);
+  }
+
+  @Test
+  void matchesUnmarkedResultsOnlyIfTheyAreStatedToBeItsOwn() throws Exception {
+    produceEvents(2, ByteString.EMPTY);
+    sendResultOfEarlierRelease(outputTopic, readResults(1).getFirst());
+
+    assertThat(runForFailure(listExportArguments("--reconcile")))
+        .contains("--unmarked-results own");
+    runSuccessfully(listExportArguments("--reconcile", "--unmarked-results=own"));
+
+    assertThat(listEventIds(exportRemainingResults())).containsExactly(0L, 1L);
+  }
+
+  @Test
   void writesNoSecondResultAfterKafkaHasDeletedTheFirst() throws Exception {
     produceEvents(1, ByteString.EMPTY);
-    sendResultOfEarlierRelease(outputTopic, readResults(1).getFirst());
+    sendOwnResult(readResults(1).getFirst());
     for (var partition : listPartitions(outputTopic)) {
       deleteRecords(outputTopic, partition.partition(), -1);
     }
@@ -185,7 +224,7 @@ abstract class ExportSafetyCases extends KafkaFixture {
   private void sendConsumedResults(int resultCount) throws Exception {
     produceEvents(resultCount, ByteString.EMPTY);
     for (Result result : readResults(resultCount)) {
-      sendResultOfEarlierRelease(outputTopic, result);
+      sendOwnResult(result);
     }
     consumeResults(outputTopic);
   }
@@ -320,20 +359,19 @@ abstract class ExportSafetyCases extends KafkaFixture {
   }
 
   @Test
-  void matchesARecordInOnlyOneReconciliation() throws Exception {
+  void countsARecordInOnlyOneReconciliation() throws Exception {
     // A restore has discarded these results, and the offsets before them.
     for (long id = 0; id < 3; id++) {
-      sendResultOfEarlierRelease(
-          outputTopic, new Result(firstOffset + 100 + id, 0, 0, "stream-0", id, Double.NaN, 0.5));
+      sendOwnResult(new Result(firstOffset + 100 + id, 0, 0, "stream-0", id, Double.NaN, 0.5));
     }
     produceEvents(2, ByteString.EMPTY);
-    runSuccessfully(listExportArguments("--reconcile"));
-    // The ids 0 and 1 are reused, and event 2 is sent again late.
+    runSuccessfully(listExportArguments("--reconcile", "--abandon-lost-events"));
+
+    // New events reuse the matched ids 0 and 1, and the abandoned id 2.
     produceEvents(3, ByteString.EMPTY);
-
     runSuccessfully(listExportArguments("--reconcile"));
 
-    assertThat(readEventIds()).containsExactly(0L, 1L, 2L, 0L, 1L);
+    assertThat(readEventIds()).containsExactly(0L, 1L, 2L, 0L, 1L, 2L);
   }
 
   @Test

@@ -26,6 +26,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 
@@ -124,10 +125,11 @@ abstract class ExportSharingCases extends KafkaFixture {
     List<Result> results = readResults(eventCount);
     try (var earlier = createWriter("")) {
       earlier.beginTransaction();
-      writeResults(earlier, results.subList(0, 30), "", 0xff);
+      writeResults(earlier, results.subList(0, 30), "", 0xff, List.of());
       earlier.commitTransaction();
       earlier.beginTransaction();
-      writeResults(earlier, results.subList(30, 60), "", 0xff);
+      writeResults(earlier, results.subList(30, 60), "", 0xff, List.of());
+      runSuccessfully(listExportArguments("--migrate"));
 
       try (var first = MonitoredProcess.startCommand(listExportArguments());
           var second = MonitoredProcess.startCommand(listExportArguments())) {
@@ -293,14 +295,28 @@ abstract class ExportSharingCases extends KafkaFixture {
   private void writeResults(
       KafkaProducer<byte[], byte[]> writer, List<Result> results, String keySuffix, int shardMask)
       throws Exception {
+    writeResults(writer, results, keySuffix, shardMask, listOwnerHeaders(outputTopic));
+  }
+
+  private void writeResults(
+      KafkaProducer<byte[], byte[]> writer,
+      List<Result> results,
+      String keySuffix,
+      int shardMask,
+      List<Header> headers)
+      throws Exception {
     for (Result result : results) {
       byte[] key = result.stream().getBytes(UTF_8);
       if ((shardMask >> (Utils.toPositive(Utils.murmur2(key)) % 8) & 1) == 1) {
-        writer.send(new ProducerRecord<>(outputTopic, key, ResultJson.encodeResult(result))).get();
+        writer
+            .send(
+                new ProducerRecord<>(
+                    outputTopic, null, key, ResultJson.encodeResult(result), headers))
+            .get();
       }
     }
     byte[] key = (outputTopic + keySuffix).getBytes(ISO_8859_1);
     byte[] value = ResultJson.encodeResult(results.getLast());
-    writer.send(new ProducerRecord<>(outputTopic + ".position", key, value)).get();
+    writer.send(new ProducerRecord<>(outputTopic + ".position", null, key, value, headers)).get();
   }
 }

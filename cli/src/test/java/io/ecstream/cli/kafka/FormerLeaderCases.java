@@ -58,14 +58,16 @@ abstract class FormerLeaderCases extends KafkaFixture {
               kafka,
               ClientConfigs.create(config),
               () -> ClientConfigs.createAdmin(config),
-              new ExportOptions(outputTopic, outputTopic, false, Long.MAX_VALUE, false),
+              new ExportOptions(
+                  outputTopic, outputTopic, false, false, new ExportOptions.Export(Long.MAX_VALUE)),
               new ReportingListener(progress, errors, new SimpleMeterRegistry()));
       closer.register(exporter::close);
-      var runner = new ConnectorRunner(new BootstrapServers(brokers.first().address()), errors);
+      var runner =
+          new ConnectorRunner(new BootstrapServers(brokers.first().address(), false), errors);
       FutureTask<Boolean> export =
           new FutureTask<>(
               () -> {
-                runner.runConnector(exporter::exportResults);
+                runner.runConnector(exporter::runAction);
                 return true;
               });
       Thread.ofPlatform().start(export);

@@ -6,20 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import com.google.common.primitives.Bytes;
 import com.google.common.reflect.Reflection;
 import io.ecstream.cli.JavaProcess;
+import io.ecstream.kafka.BrokerPoller;
 import io.ecstream.kafka.GroupLossDetector;
-import io.ecstream.kafka.ImportCursors;
 import io.ecstream.kafka.KafkaClients;
 import io.ecstream.kafka.LossReporter;
-import io.ecstream.launcher.ClientConfigs;
-import io.ecstream.testing.ExpectedFailure;
-import java.nio.ByteBuffer;
+import io.ecstream.kafka.TopicInspector;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -31,7 +27,6 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -151,15 +146,21 @@ abstract class ImportLossCases extends KafkaFixture {
   }
 
   @Test
-  @ExpectedFailure("the new leader has no trace of the truncated record")
-  void reportsATruncationOfRecordsThatItNeverSaw() throws Exception {
+  void refusesATopicThatAnUncleanElectionCanTruncate() throws Exception {
+    Map<String, String> setting = Map.of("unclean.leader.election.enable", "true");
+    setTopicConfig(inputTopic, setting);
     sendEvent(0, 0);
-    byte[] survivingBytes = Files.readAllBytes(findSegmentFile(inputTopic, "log"));
-    runSuccessfully(listImportArguments("--until-end"));
-    sendEvent(0, 1);
-    restartWithLog(inputTopic, survivingBytes);
 
-    assertThat(runForFailure(listImportArguments("--until-end"))).contains("truncated the log");
+    assertThat(runForFailure(listImportArguments("--until-end")))
+        .contains("unclean.leader.election.enable=true", "--allow-unclean-election");
+    runSuccessfully(listImportArguments("--until-end", "--allow-unclean-election"));
+    assertThat(listEventIds(exportRemainingResults())).containsExactly(0L);
+    for (String topic : List.of(outputTopic + ".position", outputTopic)) {
+      setTopicConfig(topic, setting);
+      assertThat(runForFailure(listExportArguments("--count=0")))
+          .contains("'" + topic + "' has unclean.leader.election.enable=true");
+    }
+    runSuccessfully(listExportArguments("--count=0", "--allow-unclean-election"));
   }
 
   @Test
@@ -260,58 +261,28 @@ abstract class ImportLossCases extends KafkaFixture {
     assertThat(listEventIds(exportRemainingResults())).containsExactly(2L, 3L, 4L);
   }
 
+  /** Event 2 has an offset that the first producer id has passed. */
   @Test
-  @ExpectedFailure("Kafka has deleted the record that the import compares")
-  void reportsAReplacedRecordThatIsDeleted() throws Exception {
+  void readsARestoredTopicUnderANewProducerId() throws Exception {
     sendEvent(0, 0);
+    sendEvent(0, 1);
     runSuccessfully(listImportArguments("--until-end"));
-    restartWithLog(inputTopic, createLogOfOtherEvents(1, 2));
+    restartWithLog(inputTopic, createLogOfOtherEvents(0, 2, 3));
     deleteRecords(inputTopic, 0, 1);
 
-    assertThat(runForFailure(listImportArguments("--until-end"))).contains("--skip-deleted");
-  }
+    runSuccessfully(listImportArguments("--until-end", "--producer-id=" + inputTopic));
 
-  @Test
-  @ExpectedFailure("Kafka has compacted the record that the import compares")
-  void reportsAReplacedRecordThatIsCompacted() throws Exception {
-    sendEvent(0, 0);
-    runSuccessfully(listImportArguments("--until-end"));
-    restartWithLog(inputTopic, removeFirstBatch(createLogOfOtherEvents(1, 2)));
-
-    assertThat(runForFailure(listImportArguments("--until-end"))).contains("--skip-deleted");
+    assertThat(listEventIds(exportRemainingResults())).containsExactly(0L, 1L, 2L, 3L);
   }
 
   /** A cursor of an earlier release has no hash either. */
   @Test
-  @ExpectedFailure("the cursor has no hash before the import has read a record of the partition")
   void reportsAReplacedRecordBelowItsStartOffset() throws Exception {
     sendEvent(0, 0);
     runSuccessfully(listImportArguments("--until-end", "--from=latest"));
     restartWithLog(inputTopic, createLogOfOtherEvents(1, 2));
 
     assertThat(runForFailure(listImportArguments("--until-end"))).contains("--skip-deleted");
-  }
-
-  @Test
-  @ExpectedFailure("the import compares no aborted record and no transaction marker")
-  void reportsRecordsThatReplaceAnAbortedTransaction() throws Exception {
-    sendEvent(0, 0);
-    byte[] commonBytes = Files.readAllBytes(findSegmentFile(inputTopic, "log"));
-    try (var transactional = createTransactionalProducer()) {
-      transactional.beginTransaction();
-      transactional.send(createRecord(0, 1)).get();
-      transactional.abortTransaction();
-    }
-    runSuccessfully(listImportArguments("--until-end"));
-    byte[] otherBytes = removeFirstBatch(createLogOfOtherEvents(0, 2, 3, 4));
-    restartWithLog(inputTopic, Bytes.concat(commonBytes, otherBytes));
-
-    assertThat(runForFailure(listImportArguments("--until-end"))).contains("--skip-deleted");
-  }
-
-  private static byte[] removeFirstBatch(byte[] segment) {
-    int batchBytes = MemoryRecords.readableRecords(ByteBuffer.wrap(segment)).firstBatchSize();
-    return Arrays.copyOfRange(segment, batchBytes, segment.length);
   }
 
   /** Returns a segment of the first leader epoch. */
@@ -502,10 +473,8 @@ abstract class ImportLossCases extends KafkaFixture {
   }
 
   @Test
-  @ExpectedFailure("any broker can answer the request for the topic id, also one with old metadata")
   void reportsARecreatedTopicAlthoughABrokerHasOldMetadata() throws Exception {
-    sendEvent(0, 0);
-    runSuccessfully(listImportArguments("--until-end"));
+
     var oldDescription = admin.describeTopics(List.of(inputTopic));
     oldDescription.allTopicNames().get();
     admin.deleteTopics(List.of(inputTopic)).all().get();
@@ -518,13 +487,10 @@ abstract class ImportLossCases extends KafkaFixture {
                     ? oldDescription
                     : method.invoke(admin, arguments));
 
-    try (var cursors =
-        new ImportCursors(
-            ClientConfigs.create(cluster.getCluster().getConfig()),
-            outdatedAdmin,
-            inputTopic,
-            "kafka-" + inputTopic)) {
-      assertThatThrownBy(cursors::fetchNextOffsets).hasMessageContaining("--producer-id");
+    try (var poller =
+        new BrokerPoller(new KafkaClients(Map.of("bootstrap.servers", broker.address())))) {
+      assertThatThrownBy(() -> TopicInspector.openVerified(outdatedAdmin, poller, inputTopic))
+          .hasMessageContaining("--producer-id");
     }
   }
 

@@ -40,6 +40,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -196,6 +198,26 @@ abstract class KafkaFixture {
 
   /** Writes {@code result} and the position {@code positionName}, both without headers. */
   void sendResultOfEarlierRelease(String positionName, Result result) throws Exception {
+    sendResultAndPosition(positionName, result, List.of());
+  }
+
+  /** Writes {@code result} as this test's export does, without a transaction or a history token. */
+  void sendOwnResult(Result result) throws Exception {
+    sendResultAndPosition(outputTopic, result, listOwnerHeaders(outputTopic));
+  }
+
+  /** Returns the owner of a position, with the further header that release 0.4.0 wrote. */
+  static List<Header> listOwnerHeaders(String subscription) {
+    String clusterId =
+        Objects.requireNonNull(ClientConfigs.create(cluster.getCluster().getConfig()).clusterId());
+    return List.of(
+        new RecordHeader("ecstream.cluster", clusterId.getBytes(UTF_8)),
+        new RecordHeader("ecstream.subscription", subscription.getBytes(UTF_8)),
+        new RecordHeader("ecstream.unmarked-end", "0".getBytes(UTF_8)));
+  }
+
+  private void sendResultAndPosition(String positionName, Result result, List<Header> headers)
+      throws Exception {
     String positionTopic = outputTopic + ".position";
     if (!admin.listTopics().names().get().contains(positionTopic)) {
       NewTopic definition =
@@ -203,8 +225,8 @@ abstract class KafkaFixture {
       admin.createTopics(List.of(definition)).all().get();
     }
     String value = new String(ResultJson.encodeResult(result), UTF_8);
-    producer.send(new ProducerRecord<>(outputTopic, result.stream(), value)).get();
-    producer.send(new ProducerRecord<>(positionTopic, positionName, value)).get();
+    producer.send(new ProducerRecord<>(outputTopic, null, result.stream(), value, headers)).get();
+    producer.send(new ProducerRecord<>(positionTopic, null, positionName, value, headers)).get();
   }
 
   /** Returns the next {@code resultCount} results of this test's subscription. */
@@ -286,6 +308,12 @@ abstract class KafkaFixture {
   String exportWithoutSubscription() throws Exception {
     return runSuccessfully(listArguments("export", outputTopic, "--count=" + cluster.countEvents()))
         .errors();
+  }
+
+  /** An earlier test can have bound "default" to its own topic. */
+  static void recreateDefaultSubscription() throws Exception {
+    runSuccessfully("subscription", "delete", cluster.getConfigOption(), "default");
+    runSuccessfully("subscription", "create", cluster.getConfigOption(), "--at-end", "default");
   }
 
   static void consumeResults(String subscription) throws Exception {

@@ -36,6 +36,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTransactionsOptions;
 import org.apache.kafka.clients.admin.DescribeTransactionsResult;
@@ -43,6 +44,7 @@ import org.apache.kafka.clients.admin.ForwardingAdmin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.admin.TransactionListing;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -258,16 +260,58 @@ abstract class LostMarkerCases extends SecondBrokerFixture {
   }
 
   @Test
-  @ExpectedFailure("a position of an earlier release has no offsets from which to check the topic")
-  void keepsCommittedResultsIfTheFirstTransactionAfterTheOutageIsAborted() throws Exception {
+  void keepsCommittedResultsThatTheFencingOfAMigrationAborts() throws Exception {
     String topic = outputTopic + "0";
-    try (var writer = beginTransaction(topic, "", 1)) {
+    try (var writer = beginTransaction(topic, "", 1, List.of())) {
       runWithoutSecondBroker(List.of(writer::commitTransaction));
       writer.beginTransaction();
       writer.send(new ProducerRecord<>(topic, ResultJson.encodeResult(results.getLast()))).get();
-      writer.abortTransaction();
-    }
 
+      assertThat(runSuccessfully(listTopicArguments(topic, "--migrate")).errors())
+          .contains("aborted 2 results");
+    }
+    runSuccessfully(listTopicArguments(topic, getCountOption()));
+
+    assertThat(readIds(topic)).isEqualTo(EVENT_IDS);
+  }
+
+  /** The export knows the other transactional id as little as a former producer id of its own. */
+  @Test
+  void namesAHangingTransactionOfAnotherProducerIdAndContinuesAfterItsAbort() throws Exception {
+    String topic = outputTopic + "0";
+    TopicPartition partition = new TopicPartition(topic, 0);
+    TopicPartition position = new TopicPartition(createExportTopics(topic, 1).name(), 0);
+    runSuccessfully(listTopicArguments(topic, "--count=" + (firstOffset + 1)));
+    try (var writer = createInitializedProducer(topic + "-former")) {
+      writer.beginTransaction();
+      writer.send(createResultRecord(topic, 0, results.get(1))).get();
+      runWithoutSecondBroker(List.of(writer::commitTransaction));
+    }
+    sendPosition(
+        position, topic, results.get(1), readRecords(List.of(position)).getLast().headers());
+    Files.writeString(propertiesFile, "transaction.timeout.ms=1000\n");
+
+    assertThat(runForFailure(listTopicArguments(topic, "--kafka-config=" + propertiesFile)))
+        .contains("kafka-transactions.sh");
+    ProducerState hanging =
+        admin
+            .describeProducers(List.of(partition))
+            .partitionResult(partition)
+            .get()
+            .activeProducers()
+            .stream()
+            .filter(state -> state.currentTransactionStartOffset().isPresent())
+            .findAny()
+            .orElseThrow();
+    admin
+        .abortTransaction(
+            new AbortTransactionSpec(
+                partition,
+                hanging.producerId(),
+                (short) hanging.producerEpoch(),
+                hanging.coordinatorEpoch().orElse(0)))
+        .all()
+        .get();
     runSuccessfully(listTopicArguments(topic, getCountOption()));
 
     assertThat(readIds(topic)).isEqualTo(EVENT_IDS);
@@ -504,17 +548,6 @@ abstract class LostMarkerCases extends SecondBrokerFixture {
   }
 
   @Test
-  void continuesAnExportWhoseLeaderStopsAnswering() throws Exception {
-    assertExportWithPausedLeader(TIMEOUT);
-  }
-
-  @Test
-  @ExpectedFailure(value = "several requests can time out in series", isDeterministic = false)
-  void continuesAnExportWithin29SecondsAfterItsLeaderStopsAnswering() throws Exception {
-    assertExportWithPausedLeader(Duration.ofSeconds(29));
-  }
-
-  @Test
   void listsOffsetsAfterTheCachedLeaderStopsAnswering() throws Exception {
     moveTopic(inputTopic, 2);
     moveTopic(inputTopic, 2, 1);
@@ -537,7 +570,8 @@ abstract class LostMarkerCases extends SecondBrokerFixture {
     }
   }
 
-  private void assertExportWithPausedLeader(Duration timeout) throws Exception {
+  @Test
+  void continuesAnExportWhoseLeaderStopsAnswering() throws Exception {
     String topic = outputTopic + "0";
     createExportTopics(topic, 1);
     waitForTransactionMarkers(List.of(new TopicPartition(topic, 0)));
@@ -549,7 +583,7 @@ abstract class LostMarkerCases extends SecondBrokerFixture {
       sendSignal(secondBroker.process(), "STOP");
       try {
         produceEvents(1, ByteString.EMPTY);
-        await().atMost(timeout).until(() -> cluster.getPosition(topic) == firstOffset + 5);
+        await().atMost(TIMEOUT).until(() -> cluster.getPosition(topic) == firstOffset + 5);
       } finally {
         sendSignal(secondBroker.process(), "CONT");
       }
@@ -659,6 +693,11 @@ abstract class LostMarkerCases extends SecondBrokerFixture {
   /** Creates {@code topic} on the second broker. Commits one result, and writes two more. */
   private KafkaProducer<byte[], byte[]> beginTransaction(
       String topic, String idSuffix, int positionBrokerId) throws Exception {
+    return beginTransaction(topic, idSuffix, positionBrokerId, listOwnerHeaders(topic));
+  }
+
+  private KafkaProducer<byte[], byte[]> beginTransaction(
+      String topic, String idSuffix, int positionBrokerId, List<Header> headers) throws Exception {
     NewTopic positionTopic = createExportTopics(topic, positionBrokerId);
     var writer = createInitializedProducer("ecstream-export:" + topic + ":" + topic + idSuffix);
     // The position covers all shards, and has a writer limit of 2.
@@ -667,10 +706,14 @@ abstract class LostMarkerCases extends SecondBrokerFixture {
       writer.beginTransaction();
       for (Result result : part) {
         byte[] key = result.stream().getBytes(UTF_8);
-        writer.send(new ProducerRecord<>(topic, key, ResultJson.encodeResult(result))).get();
+        writer
+            .send(new ProducerRecord<>(topic, null, key, ResultJson.encodeResult(result), headers))
+            .get();
       }
       byte[] position = ResultJson.encodeResult(part.getLast());
-      writer.send(new ProducerRecord<>(positionTopic.name(), positionKey, position)).get();
+      writer
+          .send(new ProducerRecord<>(positionTopic.name(), null, positionKey, position, headers))
+          .get();
       if (part.size() == 1) {
         writer.commitTransaction();
       }

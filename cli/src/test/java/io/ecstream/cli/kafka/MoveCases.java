@@ -5,16 +5,13 @@ import static io.ecstream.cli.CommandResult.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import io.ecstream.cli.JavaProcess;
 import io.ecstream.cli.SmallCluster;
 import io.ecstream.client.Event;
 import io.ecstream.client.Producer;
 import io.ecstream.client.Result;
-import io.ecstream.testing.ExpectedFailure;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -22,14 +19,15 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The steps of docs/kafka.md that move the Kafka path to a new cluster. */
+/** The steps of docs/reference/kafka-recovery.md that move the Kafka path to a new cluster. */
 abstract class MoveCases extends KafkaFixture {
+  private static final String FOREIGN_OPTION = "--unmarked-results=foreign";
   private static final String SUBSCRIPTION_OPTION = "--subscription=moved";
 
   @RegisterExtension final SmallCluster newCluster = new SmallCluster();
 
   @Test
-  void movesToANewClusterWithAPredictionForEveryEvent() throws Exception {
+  void movesToANewClusterWithOneResultPerEvent() throws Exception {
     Path log = directory.resolve("move.log");
     EventLoad load = new EventLoad(this);
     try (load;
@@ -41,34 +39,31 @@ abstract class MoveCases extends KafkaFixture {
       try (var _ =
           JavaProcess.startCommand(
               log, listNewArguments("export", outputTopic, SUBSCRIPTION_OPTION))) {
-        String offsets = runSuccessfully(listArguments("offsets", inputTopic)).output().strip();
-        long earlierCount =
-            Stream.of(offsets.split(","))
-                .mapToLong(entry -> Long.parseLong(entry.substring(2)))
-                .sum();
         try (var _ =
             JavaProcess.startCommand(
-                log, listNewArguments("import", inputTopic, "--from=" + offsets))) {
-          await().atMost(TIMEOUT).until(() -> newCluster.getPosition("moved") > 0);
-          oldImport.close();
-          long stoppedCount = load.getRecordCount();
-          await().atMost(TIMEOUT).until(() -> load.getRecordCount() > stoppedCount + 1000);
+                log, listNewArguments("import", inputTopic, getMoveOption()))) {
+          await().atMost(TIMEOUT).until(() -> !oldImport.process().isAlive());
+          assertThat(oldImport.process().exitValue()).isOne();
+          long movedCount = load.getRecordCount();
+          await().atMost(TIMEOUT).until(() -> load.getRecordCount() > movedCount + 1000);
           load.close();
+          long oldCount = cluster.countEvents() - firstOffset;
           await()
               .atMost(TIMEOUT)
-              .until(() -> newCluster.getPosition("moved") == load.getRecordCount() - earlierCount);
+              .until(() -> newCluster.getPosition("moved") >= load.getRecordCount() - oldCount);
           await()
               .atMost(TIMEOUT)
               .until(() -> cluster.getPosition(outputTopic) == cluster.countEvents());
         }
       }
     }
+    runSuccessfully(listNewArguments("import", inputTopic, getMoveOption(), "--until-end"));
 
-    List<JsonNode> results = readValues(listPartitions(outputTopic));
-    assertThat(listEventIds(results).stream().distinct().sorted().toList())
+    assertThat(runForFailure(listImportArguments("--until-end"))).contains("has moved to cluster");
+    assertThat(cluster.countEvents() - firstOffset + newCluster.countEvents())
+        .isEqualTo(load.getRecordCount());
+    assertThat(listEventIds(readValues(listPartitions(outputTopic))).stream().sorted().toList())
         .isEqualTo(LongStream.range(0, load.getRecordCount()).boxed().toList());
-    assertThat((long) results.size())
-        .isEqualTo(cluster.countEvents() - firstOffset + newCluster.countEvents());
   }
 
   /** {@code hasHeaders} is false for an old cluster whose export was of an earlier release. */
@@ -88,7 +83,7 @@ abstract class MoveCases extends KafkaFixture {
     runSuccessfully("subscription", "create", config, "moved");
     runSuccessfully("subscription", "create", config, "second");
     Object[] arguments =
-        listNewArguments("export", outputTopic, SUBSCRIPTION_OPTION, "--reconcile");
+        listNewArguments("export", outputTopic, SUBSCRIPTION_OPTION, "--reconcile", FOREIGN_OPTION);
     runSuccessfully(arguments);
     try (Producer client = newCluster.openProducer("scans")) {
       for (long id = 0; id < 2; id++) {
@@ -99,23 +94,35 @@ abstract class MoveCases extends KafkaFixture {
     }
 
     runSuccessfully(
-        listNewArguments("export", outputTopic, "--subscription=second", "--reconcile"));
+        listNewArguments(
+            "export", outputTopic, "--subscription=second", "--reconcile", FOREIGN_OPTION));
 
     assertThat(listEventIds(readValues(listPartitions(outputTopic))))
         .containsExactly(0L, 1L, 2L, 0L, 1L, 2L);
   }
 
   @Test
-  @ExpectedFailure("the imports of two clusters share no state")
-  void scoresAnEventOnceWhileBothImportsRun() throws Exception {
-    runSuccessfully(listImportArguments("--until-end"));
-    String offsets = runSuccessfully(listArguments("offsets", inputTopic)).output().strip();
+  void movesOnlyToAProducerIdWithoutOtherOffsets() throws Exception {
+    Object[] moveArguments = listNewArguments("import", inputTopic, getMoveOption(), "--until-end");
+    assertThat(runForFailure(moveArguments)).contains("has no offsets");
+    assertThat(runForFailure(listImportArguments(getMoveOption())))
+        .contains("expected two clusters");
     sendEvent(0, 0);
-
-    runSuccessfully(listNewArguments("import", inputTopic, "--until-end", "--from=" + offsets));
     runSuccessfully(listImportArguments("--until-end"));
+    sendEvent(0, 1);
+    runSuccessfully(moveArguments);
+    sendEvent(0, 2);
 
-    assertThat(cluster.countEvents() - firstOffset + newCluster.countEvents()).isEqualTo(1);
+    Object[] returnArguments =
+        listImportArguments(
+            newCluster.getConfigOption().replace("--config", "--move-from"), "--until-end");
+    assertThat(runForFailure(returnArguments)).contains("already has other offsets");
+    runSuccessfully(
+        "producer", "delete", cluster.getConfigOption(), "--allow-reuse", "kafka-" + inputTopic);
+    runSuccessfully(returnArguments);
+
+    assertThat(listEventIds(exportRemainingResults())).containsExactly(0L, 2L);
+    assertThat(newCluster.countEvents()).isOne();
   }
 
   @Test
@@ -148,8 +155,7 @@ abstract class MoveCases extends KafkaFixture {
   }
 
   @Test
-  @ExpectedFailure("the results that earlier releases exported do not name their cluster")
-  void reconcilesOnlyAgainstItsOwnClusterAfterAMoveWithAnEarlierRelease() throws Exception {
+  void omitsNoResultAfterAMoveWithAnEarlierRelease() throws Exception {
     for (long id = 0; id < 2; id++) {
       sendResultOfEarlierRelease(
           outputTopic, new Result(id, 0, 0, "stream-0", id, Double.NaN, 0.5));
@@ -162,10 +168,16 @@ abstract class MoveCases extends KafkaFixture {
       }
     }
 
-    runSuccessfully(listNewArguments("export", outputTopic, SUBSCRIPTION_OPTION, "--reconcile"));
+    assertThat(
+            runForFailure(
+                listNewArguments("export", outputTopic, SUBSCRIPTION_OPTION, "--reconcile")))
+        .contains("--unmarked-results foreign");
+    runSuccessfully(
+        listNewArguments(
+            "export", outputTopic, SUBSCRIPTION_OPTION, "--reconcile", FOREIGN_OPTION));
 
     assertThat(listEventIds(readValues(listPartitions(outputTopic))))
-        .containsExactly(0L, 1L, 0L, 1L);
+        .containsExactly(0L, 1L, 0L, 0L, 1L);
   }
 
   private Object[] listNewArguments(String command, String topic, String... options) {
@@ -180,5 +192,9 @@ abstract class MoveCases extends KafkaFixture {
                     ? newCluster.getConfigOption()
                     : argument)
         .toArray();
+  }
+
+  private static String getMoveOption() {
+    return cluster.getConfigOption().replace("--config", "--move-from");
   }
 }

@@ -21,6 +21,7 @@ public final class ResultJson {
   // These cannot occur inside a string, where a quote is escaped.
   private static final byte[] STREAM_NAME = ",\"stream\":".getBytes(UTF_8);
   private static final byte[] PREDICTION_NAME = ",\"probability\":".getBytes(UTF_8);
+  private static final byte[] NULL_LABEL = ",\"label\":null".getBytes(UTF_8);
   private static final byte[] OFFSET_NAME = "{\"offset\":".getBytes(UTF_8);
 
   private ResultJson() {}
@@ -79,6 +80,10 @@ public final class ResultJson {
   public static ByteBuffer viewEventFields(byte[] result) {
     int start = Bytes.indexOf(result, STREAM_NAME);
     return ByteBuffer.wrap(result, start, Bytes.indexOf(result, PREDICTION_NAME) - start);
+  }
+
+  public static boolean hasLabel(byte[] result) {
+    return Bytes.indexOf(result, NULL_LABEL) < 0;
   }
 
   public static long decodeOffset(byte[] value) {

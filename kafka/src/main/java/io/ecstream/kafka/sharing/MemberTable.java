@@ -3,7 +3,6 @@ package io.ecstream.kafka.sharing;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
@@ -16,7 +15,6 @@ import java.util.stream.IntStream;
  * int8   format, 12
  * int64  join number, which exceeds those that the member saw when it joined
  * int64  heartbeat number
- * bytes  destination id, which may be empty
  * </pre>
  */
 final class MemberTable {
@@ -34,12 +32,6 @@ final class MemberTable {
                 .formatted(Byte.toUnsignedInt(heartbeat.byteAt(0))));
       }
       return heartbeat.substring(1).asReadOnlyByteBuffer().getLong();
-    }
-
-    boolean hasOtherDestination(ByteString destinationId) {
-      return !destinationId.isEmpty()
-          && heartbeat.size() > HEARTBEAT_BYTES
-          && !heartbeat.substring(HEARTBEAT_BYTES).equals(destinationId);
     }
   }
 
@@ -97,26 +89,6 @@ final class MemberTable {
       }
     }
     return new Assignment(rank, memberCount);
-  }
-
-  /** Returns whether the member that joined last, live or dead, has another destination id. */
-  boolean hasLastMemberOfOtherDestination(ByteString destinationId) {
-    return slots.stream()
-        .max(Comparator.comparingLong(Slot::getJoinNumber))
-        .filter(slot -> slot.hasOtherDestination(destinationId))
-        .isPresent();
-  }
-
-  /**
-   * Returns whether a live member with a join number up to {@code maxJoinNumber} has another
-   * destination id. A heartbeat that the first round has read does not count, since it may be old.
-   */
-  boolean hasLiveMemberOfOtherDestination(ByteString destinationId, long maxJoinNumber) {
-    return slots.stream()
-        .filter(slot -> slot.changeRound > 1 && isLive(slot))
-        .anyMatch(
-            slot ->
-                slot.getJoinNumber() <= maxJoinNumber && slot.hasOtherDestination(destinationId));
   }
 
   boolean hasLiveMember() {

@@ -22,9 +22,6 @@ final class Membership implements AutoCloseable {
   /** Exceeds the time in which the others take over, or stop their own heartbeats. */
   private static final int TAKEOVER_ROUND_COUNT = 3 * MemberTable.TIMEOUT_ROUND_COUNT;
 
-  /** A member with another destination id is dead after this many rounds without a heartbeat. */
-  private static final int MOVE_ROUND_COUNT = 50;
-
   private record Member(Producer producer, int slotIndex, long joinNumber) {}
 
   private final ClientConfig cluster;
@@ -41,22 +38,9 @@ final class Membership implements AutoCloseable {
     this.inspector = new ProducerInspector(cluster);
   }
 
-  /** See {@link ShardScheduler#checkDestination}. */
-  void checkDestination() throws InterruptedException {
-    table.recordRound(fetchHeartbeats());
-    for (int round = 0;
-        round < MOVE_ROUND_COUNT && table.hasLastMemberOfOtherDestination(group.destinationId());
-        round++) {
-      Thread.sleep(ShardScheduler.ROUND_INTERVAL);
-      table.recordRound(fetchHeartbeats());
-      checkEarlierMembers();
-    }
-  }
-
   /** Reads the heartbeats, joins the group if this process is not a member, and writes its own. */
   Assignment runRound() throws InterruptedException {
     table.recordRound(fetchHeartbeats());
-    checkEarlierMembers();
     silentRoundCount = 0;
     if (member == null) {
       member = joinGroup();
@@ -66,8 +50,7 @@ final class Membership implements AutoCloseable {
     }
     try {
       member.producer.commitCursor(
-          MemberTable.encodeHeartbeat(member.joinNumber, ++heartbeatCount)
-              .concat(group.destinationId()));
+          MemberTable.encodeHeartbeat(member.joinNumber, ++heartbeatCount));
       return table.computeAssignment(member.slotIndex, member.joinNumber);
     } catch (ProducerFencedException _) {
       member.producer.close();
@@ -94,13 +77,6 @@ final class Membership implements AutoCloseable {
       if (member != null) {
         member.producer.close();
       }
-    }
-  }
-
-  private void checkEarlierMembers() {
-    long maxJoinNumber = member == null ? Long.MAX_VALUE : member.joinNumber;
-    if (table.hasLiveMemberOfOtherDestination(group.destinationId(), maxJoinNumber)) {
-      throw new DestinationConflictException(group);
     }
   }
 

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  * ones. A process that cannot do its work writes no heartbeat.
  */
 public final class ShardScheduler {
-  static final Duration ROUND_INTERVAL = Duration.ofMillis(100);
+  private static final Duration ROUND_INTERVAL = Duration.ofMillis(100);
 
   /** Observes a scheduler. Calls must not block. */
   public interface Listener {
@@ -40,18 +40,6 @@ public final class ShardScheduler {
   public ShardScheduler(ShardedTask task, Listener listener) {
     this.task = task;
     this.listener = listener;
-  }
-
-  /**
-   * Throws {@link DestinationConflictException} if a live member has another destination id. If the
-   * last member had one, it waits 5 s for a heartbeat, since fencing does not reach that member's
-   * destination.
-   */
-  public static void checkDestination(ClientConfig cluster, GroupId group)
-      throws InterruptedException {
-    try (Membership membership = new Membership(cluster, group)) {
-      membership.checkDestination();
-    }
   }
 
   /**

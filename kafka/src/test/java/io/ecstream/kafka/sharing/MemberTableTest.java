@@ -5,14 +5,10 @@ import static io.ecstream.kafka.sharing.MemberTable.encodeHeartbeat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class MemberTableTest {
-  private static final ByteString OWN_ID = ByteString.copyFromUtf8("own");
-  private static final ByteString OTHER_ID = ByteString.copyFromUtf8("other");
-
   private final MemberTable table = new MemberTable();
 
   @Test
@@ -64,36 +60,6 @@ class MemberTableTest {
     }
 
     assertThat(table.findFreeSlot()).hasValue(1);
-  }
-
-  @Test
-  void anEarlierMemberOfAnotherDestinationConflictsOnlyWhileItsHeartbeatChanges() {
-    table.recordRound(List.of(encodeHeartbeat(2, 0).concat(OTHER_ID)));
-    assertThat(table.hasLastMemberOfOtherDestination(OWN_ID)).isTrue();
-    assertThat(table.hasLiveMemberOfOtherDestination(OWN_ID, 3)).isFalse();
-
-    for (int round = 0; round <= TIMEOUT_ROUND_COUNT; round++) {
-      table.recordRound(List.of(encodeHeartbeat(2, 1).concat(OTHER_ID)));
-      assertThat(table.hasLiveMemberOfOtherDestination(OWN_ID, 3))
-          .isEqualTo(round < TIMEOUT_ROUND_COUNT);
-      assertThat(table.hasLiveMemberOfOtherDestination(OWN_ID, 1)).isFalse();
-      assertThat(table.hasLiveMemberOfOtherDestination(ByteString.EMPTY, 3)).isFalse();
-    }
-  }
-
-  @Test
-  void aHeartbeatWithTheSameDestinationIdOrNoneDoesNotConflict() {
-    for (int round = 0; round <= TIMEOUT_ROUND_COUNT; round++) {
-      table.recordRound(
-          List.of(
-              encodeHeartbeat(2, round).concat(OWN_ID),
-              encodeHeartbeat(3, round),
-              encodeHeartbeat(1, 9).concat(OTHER_ID)));
-      assertThat(table.hasLastMemberOfOtherDestination(OWN_ID)).isFalse();
-      assertThat(table.hasLiveMemberOfOtherDestination(OWN_ID, 4)).isFalse();
-    }
-
-    assertThat(table.computeAssignment(3, 4)).isEqualTo(new Assignment(2, 3));
   }
 
   @Test

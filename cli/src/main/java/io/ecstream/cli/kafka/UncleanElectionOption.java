@@ -1,0 +1,13 @@
+package io.ecstream.cli.kafka;
+
+import io.ecstream.kafka.UncleanElectionCheck;
+import picocli.CommandLine.Option;
+
+/** The mixin that disables the {@link UncleanElectionCheck}. */
+final class UncleanElectionOption {
+  @Option(
+      names = "--allow-unclean-election",
+      description =
+          "Accept a topic with unclean.leader.election.enable=true, from which Kafka can lose records without a trace.")
+  boolean allowsUncleanElection;
+}

@@ -1,0 +1,64 @@
+# An export's bindings are stored, and only explicit commands change them
+
+## Problem
+
+The export inferred three things, and each inference had a case that lost results.
+
+| It inferred | From | Loss |
+| --- | --- | --- |
+| Its subscription | Which subscriptions and heartbeats exist | It read `default` once its own subscription and heartbeats were deleted, and released another consumer's results |
+| Its destination | The heartbeats of the last 5 s | While it was stopped, an export to another Kafka cluster counted as its move, and released results that the first topic lacked |
+| The cluster of a result without a header | An offset stored at the upgrade | After a move and a backup under an earlier release, `--reconcile` matched the old cluster's results and omitted new ones |
+
+`--reconcile` also only warned of results whose events the cluster lacked, after it had committed. A later resend then got a second result.
+
+## Rule
+
+A subscription belongs to one cluster, one history and one destination. A mismatch is a refusal. `--migrate`, `--move` and `--reconcile` each change one binding and exit,
+so that none can stay in a service file and disable its check.
+
+## Where the destination is stored
+
+| Option | Assessment |
+| --- | --- |
+| In Kafka | The second Kafka cluster cannot see it |
+| A field of the subscription, checked by each commit | Exact, but it needs a rule of the log, a field in the API and both clients |
+| **The cursor of a producer id** | Opening the id fences the previous writer, so reading and writing it is a compare-and-set. No change to the server or to certificates |
+
+The cursor cannot fence a commit of the subscription. So `BindingMonitor` releases an offset only after a read of the binding that began when that offset was in Kafka.
+An old process that is paused between that read and its commit releases only results that its topic got while it was bound. The new export then has them too, or exits and names the offsets.
+The cost is one metadata read per process and 100 ms, and a release that is up to 200 ms later. The latency of results is unchanged, since the read has its own thread.
+
+The binding has the id of the result topic. The heartbeats had that of the position topic, so that a running export could continue in a topic that was created again.
+That silently dropped every exported result, so it now needs `--move` too. The result topic's id can also be checked before a position topic is created in the wrong cluster.
+The binding includes the subscription's creation token, so a name can be reused. The topic id is part of the heartbeats' group, which was unsafe without the binding:
+otherwise a paused process of the old destination would share the new one's shards.
+
+The first start binds. A subscription that release 0.4.0 exported is therefore unprotected until its export has started once.
+
+## Positions without an owner
+
+`--migrate` needs `--subscription`. It compares the last result with the cluster's, as every start does, and writes the owner, the history token and the stable offsets.
+Its own fencing can complete a lost commit marker's damage, since it aborts the old writer's open transaction. So it reads the last stable offsets first, and checks the topic from there.
+
+A scan of the whole topic would also find commits that Kafka aborted earlier. It was rejected without a run: after a restore, an aborted result without a committed copy at its offset
+can have one at another offset, so the scan would write duplicates. It also needs 8 bytes of heap per retained result.
+
+`--reconcile` accepts a position without an owner, since after a restore that position cannot pass the migration's check.
+
+## Unmarked results and lost events
+
+`--unmarked-results` is asked for only if such a record is at or after the subscription's position. If two clusters wrote unmarked results, neither answer is exact, because their records are equal in every byte that could differ. `foreign` then repeats and does not omit.
+
+The refusal for lost events counts only records that pass the subscription's filter. The first draft counted all, and would have refused every reconciliation of a topic that two filtered exports share.
+Abandoned records are stored like matched ones, so a repeated reconciliation needs no option and a reused id keeps its result.
+
+## What was kept
+
+The writer limit and the record `{"shared":true}` look like support for earlier releases. The first keeps a sole export within the one transactional id that its ACL names, and the second stops a
+restarted 0.3.0 from repeating results. The key `default` for `export:TOPIC` stays for the same ACL.
+
+kafka-clients 4.4.1 was not in the Maven repository, so the repair of lost markers stays. Kafka replaces a producer id after 32,767 transactions, and no public call commits a transaction of the former id.
+A starting export would have waited behind one for ever, in the scan of `AbortedResults`. It now exits and names the tool that aborts it, after which that scan writes the results again.
+
+**Tests:** `ExportOwnerTest`, `ExportDestinationTest`, and the tests of reconciliation and of lost markers.
