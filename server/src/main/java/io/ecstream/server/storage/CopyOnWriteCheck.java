@@ -42,7 +42,7 @@ public final class CopyOnWriteCheck {
           .ifPresent(
               problem ->
                   LOGGER.warn(
-                      "{} has no reserved space, because {}. If this disk fills up, the node cannot"
+                      "{} may have no reserved space, because {}. If this disk fills up, the node cannot"
                           + " write until you free space (docs/operations.md#full-disk)",
                       directory,
                       problem));
@@ -58,9 +58,12 @@ public final class CopyOnWriteCheck {
     if (fileSystemType.equals("xfs")) {
       try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, RESERVED_FILES_GLOB)) {
         for (Path file : files) {
-          if (Files.size(file) > 0 && !unshareBlocks(file, Files.size(file))) {
-            return Optional.of(
-                "XFS could not give " + file.getFileName() + " blocks that no copy shares");
+          long byteCount = Files.size(file);
+          if (Files.getFileStore(file).getUsableSpace() - byteCount < SparseFiles.MIN_FREE_BYTES) {
+            return Optional.of("the disk is too full to unshare the blocks that a copy may share");
+          }
+          if (byteCount > 0 && !unshareBlocks(file, byteCount)) {
+            return Optional.of("XFS could not unshare the blocks of " + file.getFileName());
           }
         }
       }

@@ -9,7 +9,7 @@ import org.slf4j.LoggerFactory;
 /** Allocates the holes of the files that a node must be able to write on a full disk. */
 public final class SparseFiles {
   /** Remains for the first records of the controllers that share the disk. */
-  private static final long MIN_FREE_BYTES = 8 << 20;
+  static final long MIN_FREE_BYTES = 8 << 20;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(SparseFiles.class);
 
