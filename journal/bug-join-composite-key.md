@@ -1,5 +1,7 @@
 # The join took a composite stream key for a binary one
 
+> Superseded by [The join requires unique ids](kafka-join-unique-ids.md).
+
 - **Found by:** an independent model tester (review of the Kafka fixes).
 - **Symptom:** Two streams had keys with the separator U+001F, and the same ids. The join dropped 20 of 20 events as ambiguous.
 - **Cause:** Since [bug-join-binary-label-key.md](bug-join-binary-label-key.md), any control character made a label's key binary. The import accepts such a key as a stream.

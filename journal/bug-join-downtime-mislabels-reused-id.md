@@ -1,5 +1,7 @@
 # After downtime, the join gave an old event the label of a later one
 
+> Superseded by [The join requires unique ids](kafka-join-unique-ids.md).
+
 - **Found by:** an independent model tester of the Kafka connectors.
 - **Symptom:** 50 of 50 unlabelled events were written with the label of the event that reused their id 3.5 windows later.
 - **Cause:** Entries expire by running time, so a backlog holds both events, and a label applied to every earlier one.

@@ -1,5 +1,7 @@
 # In a backlog, the join dropped the oldest events of a frequently reused id
 
+> Superseded by [The join requires unique ids](kafka-join-unique-ids.md).
+
 - **Found by:** a review of this journal.
 - **Symptom:** With over 900 events, results and labels of one id in a backlog, the oldest were evicted although their labels came in time.
 - **Cause:** An id's entries were one Kafka record, and none is resolved before the barrier that follows the backlog.

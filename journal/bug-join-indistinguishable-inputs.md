@@ -1,5 +1,7 @@
 # Inputs that the join cannot tell apart
 
+> Superseded by [The join requires unique ids](kafka-join-unique-ids.md).
+
 Found by a review of the journal, which listed them as limits. `JoinKnownIssueTest` has an expected failure for each row of the tables.
 
 The join's output is a function of its records and their timestamps. Each row has two histories with the same records and

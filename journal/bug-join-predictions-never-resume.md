@@ -1,5 +1,7 @@
 # The join writes no prediction once every reused id has had an unscored event
 
+> Superseded by [The join requires unique ids](kafka-join-unique-ids.md).
+
 - **Found by:** a model's review of the fix in [bug-join-stale-served-prediction.md](bug-join-stale-served-prediction.md), which caused it.
 - **Symptom:** If ids are only reused and each has had an event without a result, as `--from latest` can cause, no labelled event has `served_prediction` until a new id is scored.
 - **Cause:** A count of missing results ends only after a certain pairing in the same partition, and the counts prevent every such pairing.

@@ -1,5 +1,7 @@
 # The join gave an event an earlier event's prediction
 
+> Superseded by [The join requires unique ids](kafka-join-unique-ids.md).
+
 - **Found by:** an independent model tester of edge cases.
 - **Symptom:** After the export was down for over two windows, the second event of an id got the first one's 0.032 instead of 0.931.
 - **Cause:** The entry that stood for the unscored event expired while its result was still due.

@@ -1,5 +1,7 @@
 # The join never paired the results of a frequently reused id
 
+> Superseded by [The join requires unique ids](kafka-join-unique-ids.md).
+
 - **Found by:** an independent model tester of the Kafka connectors.
 - **Symptom:** With a reuse every 0.3 s, 74 of 129 scored and labelled events were dropped, and the others had no prediction.
 - **Cause:** A stream was paired only as a whole, once its newest result preceded the barrier. With a long window, the settled labels also filled the 900 entries.

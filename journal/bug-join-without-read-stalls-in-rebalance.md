@@ -1,5 +1,7 @@
 # Without Read on its output, the join stalls in a rebalance
 
+> Superseded by [The join reports what Kafka has lost, instead of guessing](kafka-join-lost-outcomes.md).
+
 - **Found by:** an independent model tester (review of the Kafka fixes).
 - **Symptom:** Under a light load, the start of a second process stopped the output for about 20 s. Three changes of the membership fenced five threads, against none with Read. Every event was written once.
 - **Cause:** From the code: without Read, a thread waits after each commit for all open transactions of the output, and does not rejoin its group meanwhile. Kafka Streams commits nothing during a rebalance, so another thread's transaction stays open until it times out.

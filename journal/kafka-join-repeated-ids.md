@@ -1,5 +1,7 @@
 # Repeated ids in the label join
 
+> Superseded by [The join requires unique ids](kafka-join-unique-ids.md).
+
 ## Problem
 
 In 0.3.0 each record was matched when it arrived, and an id's first label applied to all its events for a window.

@@ -33,6 +33,7 @@ public final class AbandonedTransactions {
   private final Admin admin;
   private final WrittenTopics topics;
   private final OffsetMarkerCheck offsetCheck;
+  private final TransactionOutcomes outcomes;
   private final Map<String, Object> producerSettings;
   private final Pattern idPattern;
   private final Multiset<String> failureCounts = ConcurrentHashMultiset.create();
@@ -42,11 +43,13 @@ public final class AbandonedTransactions {
   public AbandonedTransactions(
       Admin admin,
       WrittenTopics topics,
+      TransactionOutcomes outcomes,
       String applicationId,
       Map<String, Object> producerSettings) {
     this.admin = admin;
     this.topics = topics;
     this.offsetCheck = new OffsetMarkerCheck(admin, applicationId);
+    this.outcomes = outcomes;
     this.producerSettings = producerSettings;
     // Kafka Streams appends the UUID of the process and the index of the thread.
     this.idPattern = Pattern.compile(Pattern.quote(applicationId) + "-[0-9a-f-]{36}-[0-9]+");
@@ -58,6 +61,7 @@ public final class AbandonedTransactions {
     endHangingOffsets();
   }
 
+  /** Also continues, or reports, the repairs that a dead process has begun. */
   private void endHangingOffsets() throws InterruptedException {
     Set<String> previous = previousPendingIds;
     previousPendingIds = new HashSet<>();
@@ -69,9 +73,11 @@ public final class AbandonedTransactions {
     } catch (UnsupportedVersionException _) {
       return; // Each producer reports that such brokers allow no check.
     }
+    Set<String> repairedIds = outcomes.readOutcomes().keySet();
     for (TransactionListing ended : endedTransactions) {
       String id = ended.transactionalId();
-      if (idPattern.matcher(id).matches() && offsetCheck.hasPendingOffsets(id)) {
+      if (idPattern.matcher(id).matches()
+          && (repairedIds.contains(id) || offsetCheck.hasPendingOffsets(id))) {
         previousPendingIds.add(id);
         if (previous.contains(id)) {
           initializeId(id);
@@ -119,7 +125,7 @@ public final class AbandonedTransactions {
     Map<String, Object> settings = new HashMap<>(producerSettings);
     settings.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
     Producer<byte[], byte[]> producer =
-        new MarkerCheckingProducer(settings, admin, topics, offsetCheck, failureCounts);
+        new MarkerCheckingProducer(settings, admin, topics, offsetCheck, outcomes, failureCounts);
     try {
       producer.initTransactions();
     } catch (KafkaException | IllegalStateException e) {

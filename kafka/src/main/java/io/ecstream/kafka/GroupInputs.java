@@ -86,8 +86,13 @@ public final class GroupInputs {
 
   /** Returns an offset for each current partition, including uncommitted records. */
   Map<TopicPartition, Long> fetchOffsets(OffsetSpec specification) throws InterruptedException {
+    return fetchOffsets(describeSameTopics(inputsByTopic.keySet()), specification);
+  }
+
+  Map<TopicPartition, Long> fetchOffsets(
+      Collection<TopicDescription> topics, OffsetSpec specification) throws InterruptedException {
     Map<TopicPartition, OffsetSpec> request = new HashMap<>();
-    for (TopicDescription topic : describeSameTopics(inputsByTopic.keySet())) {
+    for (TopicDescription topic : topics) {
       for (int partition = 0; partition < topic.partitions().size(); partition++) {
         request.put(new TopicPartition(topic.name(), partition), specification);
       }

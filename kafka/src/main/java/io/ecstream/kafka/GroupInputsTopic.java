@@ -2,6 +2,7 @@ package io.ecstream.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Bytes;
 import io.ecstream.kafka.GroupInputs.Input;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -23,9 +24,11 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The compacted topic that stores a group's {@link GroupInputs}. docs/formats.md has its layout.
+ * The compacted topic that stores a group's {@link GroupInputs} and {@link TransactionOutcomes}.
+ * docs/formats.md has its layout.
  */
 public final class GroupInputsTopic {
   private static final byte FORMAT = 1;
@@ -73,8 +76,7 @@ public final class GroupInputsTopic {
       descriptions.add(KafkaClients.describeTopic(admin, topic));
     }
     createIfAbsent(replicaCount);
-    Map<String, Input> inputs = isFirstStart ? new HashMap<>() : readInputs();
-    inputs.keySet().retainAll(topics);
+    Map<String, Input> inputs = readInputs(isFirstStart ? List.of() : topics);
     for (TopicDescription topic : descriptions) {
       Input stored = inputs.get(topic.name());
       if (stored == null) {
@@ -107,7 +109,9 @@ public final class GroupInputsTopic {
       offsets.put(new TopicPartition(topic.name(), index), new OffsetAndMetadata(0));
     }
     // Another process may reset the offsets first.
-    for (int attempt = 1; former.equals(readInputs().get(topic.name())); attempt++) {
+    for (int attempt = 1;
+        former.equals(readInputs(List.of(topic.name())).get(topic.name()));
+        attempt++) {
       try {
         KafkaClients.awaitResult(admin.alterConsumerGroupOffsets(groupId, offsets).all());
         return;
@@ -138,30 +142,17 @@ public final class GroupInputsTopic {
     }
   }
 
-  private Map<String, Input> readInputs() {
+  private Map<String, Input> readInputs(List<String> topics) {
     Map<String, Input> inputs = new HashMap<>();
-    try (var consumer = kafka.createConsumer()) {
-      consumer.assign(List.of(partition));
-      consumer.seekToBeginning(List.of(partition));
-      while (consumer.position(partition)
-          < consumer.endOffsets(List.of(partition)).getOrDefault(partition, 0L)) {
-        consumer
-            .poll(POLL_TIMEOUT)
-            .forEach(
-                record -> inputs.put(new String(record.key(), UTF_8), parseInput(record.value())));
-      }
+    if (!topics.isEmpty()) {
+      Map<String, ByteBuffer> values = readValues();
+      values.keySet().retainAll(topics);
+      values.forEach((topic, value) -> inputs.put(topic, parseInput(value)));
     }
     return inputs;
   }
 
-  private Input parseInput(byte[] bytes) {
-    ByteBuffer value = ByteBuffer.wrap(bytes);
-    byte format = value.get();
-    if (format != FORMAT) {
-      throw new KafkaException(
-          "topic '%s' has format %d, expected %d; run the release that wrote it"
-              .formatted(partition.topic(), format, FORMAT));
-    }
+  private static Input parseInput(ByteBuffer value) {
     Uuid topicId = new Uuid(value.getLong(), value.getLong());
     List<Long> startOffsets = new ArrayList<>();
     while (value.hasRemaining()) {
@@ -173,17 +164,52 @@ public final class GroupInputsTopic {
   private Input writeInput(TopicDescription topic, List<Long> startOffsets)
       throws InterruptedException {
     ByteBuffer value =
-        ByteBuffer.allocate(1 + (2 + startOffsets.size()) * Long.BYTES)
-            .put(FORMAT)
+        ByteBuffer.allocate((2 + startOffsets.size()) * Long.BYTES)
             .putLong(topic.topicId().getMostSignificantBits())
             .putLong(topic.topicId().getLeastSignificantBits());
     startOffsets.forEach(value::putLong);
+    writeValue(topic.name(), value.array());
+    return new Input(topic.topicId(), startOffsets);
+  }
+
+  /** Returns the last value of each key, positioned after its format. */
+  Map<String, ByteBuffer> readValues() {
+    Map<String, ByteBuffer> values = new HashMap<>();
+    try (var consumer = kafka.createConsumer()) {
+      consumer.assign(List.of(partition));
+      consumer.seekToBeginning(List.of(partition));
+      while (consumer.position(partition)
+          < consumer.endOffsets(List.of(partition)).getOrDefault(partition, 0L)) {
+        for (var record : consumer.poll(POLL_TIMEOUT)) {
+          String key = new String(record.key(), UTF_8);
+          if (record.value() == null) {
+            values.remove(key);
+          } else {
+            values.put(key, openValue(record.value()));
+          }
+        }
+      }
+    }
+    return values;
+  }
+
+  /** Stores the format and {@code value}, or deletes {@code key} if that is null. */
+  void writeValue(String key, byte @Nullable [] value) throws InterruptedException {
+    byte[] stored = value == null ? null : Bytes.concat(new byte[] {FORMAT}, value);
     try (var producer = kafka.createProducer()) {
       KafkaClients.awaitResult(
-          producer.send(
-              new ProducerRecord<>(
-                  partition.topic(), topic.name().getBytes(UTF_8), value.array())));
+          producer.send(new ProducerRecord<>(partition.topic(), 0, key.getBytes(UTF_8), stored)));
     }
-    return new Input(topic.topicId(), startOffsets);
+  }
+
+  private ByteBuffer openValue(byte[] bytes) {
+    ByteBuffer value = ByteBuffer.wrap(bytes);
+    byte format = value.get();
+    if (format != FORMAT) {
+      throw new KafkaException(
+          "topic '%s' has format %d, expected %d; run the release that wrote it"
+              .formatted(partition.topic(), format, FORMAT));
+    }
+    return value;
   }
 }

@@ -35,19 +35,31 @@ public final class GroupProgress implements AutoCloseable {
 
   /** Returns when the group has committed every record that its inputs hold now. */
   public void waitUntilConsumed() throws InterruptedException {
-    Map<TopicPartition, Long> endOffsets = inputs.fetchOffsets(OffsetSpec.latest());
-    while (hasUnconsumedRecord(endOffsets)) {
-      Thread.sleep(CHECK_INTERVAL);
-      // A truncation lowers an end offset.
-      Map<TopicPartition, Long> currentOffsets = inputs.fetchOffsets(OffsetSpec.latest());
-      endOffsets.replaceAll(
-          (partition, offset) -> Math.min(offset, currentOffsets.getOrDefault(partition, offset)));
-    }
+    waitForEndOffsets(() -> inputs.fetchOffsets(OffsetSpec.latest()));
+  }
+
+  /** Like {@link #waitUntilConsumed}, for a further {@code topic} that the group reads. */
+  public void waitUntilTopicConsumed(String topic) throws InterruptedException {
+    var descriptions =
+        KafkaClients.awaitResult(admin.describeTopics(List.of(topic)).allTopicNames()).values();
+    waitForEndOffsets(() -> inputs.fetchOffsets(descriptions, OffsetSpec.latest()));
   }
 
   @Override
   public void close() {
     consumer.close();
+  }
+
+  private void waitForEndOffsets(SharedCall.Call<Map<TopicPartition, Long>> endOffsetCall)
+      throws InterruptedException {
+    Map<TopicPartition, Long> endOffsets = endOffsetCall.fetchValue();
+    while (hasUnconsumedRecord(endOffsets)) {
+      Thread.sleep(CHECK_INTERVAL);
+      // A truncation lowers an end offset.
+      Map<TopicPartition, Long> currentOffsets = endOffsetCall.fetchValue();
+      endOffsets.replaceAll(
+          (partition, offset) -> Math.min(offset, currentOffsets.getOrDefault(partition, offset)));
+    }
   }
 
   private boolean hasUnconsumedRecord(Map<TopicPartition, Long> endOffsets)

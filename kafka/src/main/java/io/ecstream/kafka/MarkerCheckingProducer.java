@@ -3,8 +3,10 @@ package io.ecstream.kafka;
 import com.google.common.collect.Multiset;
 import io.ecstream.kafka.TransactionInspector.TransactionStart;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,6 +19,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -29,9 +32,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Kafka can omit a marker (see {@link TransactionRepair}). With this rule, only the last
  * transaction of an id can lack one, and the id's coordinator still has that transaction's outcome.
+ * A repair erases it there, so the outcome is in the {@link TransactionOutcomes} meanwhile. A
+ * repair never guesses: an unknown outcome, or a commit whose repair was aborted, is reported as a
+ * loss.
  */
 public final class MarkerCheckingProducer extends TransactionalProducer {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(10);
+  private static final long NO_PRODUCER_ID = -1;
+  private static final String ABORTED_REPAIR =
+      "its repair was interrupted, which has aborted committed records";
 
   /** No id, stream name or key of a state store is this byte alone. */
   private static final byte TOMBSTONE_KEY = (byte) 0xff;
@@ -44,9 +53,7 @@ public final class MarkerCheckingProducer extends TransactionalProducer {
   private final Admin admin;
   private final WrittenTopics topics;
   private final OffsetMarkerCheck offsetCheck;
-
-  /** Spares the wait for other producers in the topics that the join may not read. */
-  private final LeaderChangeDetector leaderChanges;
+  private final TransactionOutcomes outcomes;
 
   /** The partitions that may lack a marker of the last transaction. */
   private final Set<TopicPartition> uncheckedPartitions = ConcurrentHashMap.newKeySet();
@@ -54,8 +61,14 @@ public final class MarkerCheckingProducer extends TransactionalProducer {
   /** Whether Kafka's offsets topic may lack a marker of the last transaction. */
   private boolean hasUncheckedOffsets = true;
 
-  /** Null until the coordinator was asked, which forgets the outcome at the initialization. */
+  /** Null if the outcome of the last transaction is unknown. */
   private @Nullable Boolean isLastCommitted;
+
+  /** The value of this id in {@link #outcomes}. */
+  private @Nullable Boolean storedOutcome;
+
+  /** The producer id of the last transaction. Kafka replaces it when its epoch is exhausted. */
+  private long lastProducerId = NO_PRODUCER_ID;
 
   private boolean isInitialized;
 
@@ -64,12 +77,13 @@ public final class MarkerCheckingProducer extends TransactionalProducer {
       Admin admin,
       WrittenTopics topics,
       OffsetMarkerCheck offsetCheck,
+      TransactionOutcomes outcomes,
       Multiset<String> failureCounts) {
     super(settings, failureCounts);
     this.admin = admin;
     this.topics = topics;
     this.offsetCheck = offsetCheck;
-    this.leaderChanges = new LeaderChangeDetector(new KafkaClients(settings));
+    this.outcomes = outcomes;
   }
 
   /** Returns a record that changes no state store. */
@@ -80,16 +94,8 @@ public final class MarkerCheckingProducer extends TransactionalProducer {
 
   @Override
   public void initTransactions() {
-    if (isLastCommitted == null) {
-      // A kill after the initialization would lose the outcome, so first wait for the leaders.
-      uncheckedPartitions.addAll(retryCall(topics::fetchPartitions));
-      var _ = retryCall(this::fetchMissingMarkers);
-      isLastCommitted =
-          retryCall(this::fetchSettledTransaction)
-              .filter(last -> last.state() == TransactionState.COMPLETE_COMMIT)
-              .isPresent();
-    }
     if (!isInitialized) {
+      recoverOutcome();
       super.initTransactions();
       isInitialized = true;
     }
@@ -103,11 +109,6 @@ public final class MarkerCheckingProducer extends TransactionalProducer {
       uncheckedPartitions.addAll(retryCall(topics::fetchPartitions));
     }
     writeMissingMarkers();
-    try {
-      leaderChanges.sampleLeaders(topics.listUnreadableTopics());
-    } catch (InterruptedException e) {
-      throw new InterruptException(e);
-    }
     super.beginTransaction();
     isLastCommitted = false;
   }
@@ -143,11 +144,34 @@ public final class MarkerCheckingProducer extends TransactionalProducer {
     writeMissingMarkers();
   }
 
-  @Override
-  public void close(Duration timeout) {
-    try (leaderChanges) {
-      super.close(timeout);
+  /**
+   * Finds the outcome of the id's last transaction, and stores it if a marker is missing. An
+   * ongoing transaction has none yet, since its commit can be in flight.
+   */
+  private void recoverOutcome() {
+    // The initialization aborts an ongoing transaction, which loses no marker once every partition
+    // has a leader.
+    uncheckedPartitions.addAll(retryCall(topics::fetchPartitions));
+    var _ = retryCall(this::fetchOpenTransactions);
+    var _ = retryCall(() -> offsetCheck.hasPendingOffsets(transactionalId));
+    Optional<TransactionDescription> last;
+    MissingMarkers missing;
+    do {
+      last = retryCall(this::fetchSettledTransaction);
+      missing = retryCall(this::fetchMissingMarkers);
+    } while (!last.equals(retryCall(this::fetchSettledTransaction)));
+    TransactionState state = getState(last);
+    storedOutcome = fetchStoredOutcome();
+    if (Boolean.TRUE.equals(storedOutcome)
+        && (state == TransactionState.ONGOING || state == TransactionState.COMPLETE_ABORT)) {
+      outcomes.reportLoss(transactionalId, ABORTED_REPAIR);
+      storeOutcome(null);
     }
+    if (state == TransactionState.COMPLETE_COMMIT || state == TransactionState.COMPLETE_ABORT) {
+      storeOutcome(
+          missing.equals(MissingMarkers.NONE) ? null : state == TransactionState.COMPLETE_COMMIT);
+    }
+    isLastCommitted = storedOutcome;
   }
 
   private void sendSentinelOffset() {
@@ -167,6 +191,11 @@ public final class MarkerCheckingProducer extends TransactionalProducer {
     for (MissingMarkers missing = retryCall(this::fetchMissingMarkers);
         !missing.equals(MissingMarkers.NONE);
         missing = retryCall(this::fetchMissingMarkers)) {
+      if (isLastCommitted == null) {
+        outcomes.reportLoss(transactionalId, "its outcome is unknown");
+        isLastCommitted = false;
+      }
+      storeOutcome(isLastCommitted);
       super.beginTransaction();
       for (TopicPartition partition : missing.partitions) {
         ParallelSender.sendRecord(this, createTombstone(partition));
@@ -181,8 +210,44 @@ public final class MarkerCheckingProducer extends TransactionalProducer {
         abortTransaction();
       }
     }
+    if (storedOutcome != null) {
+      finishRepair();
+    }
     uncheckedPartitions.clear();
     hasUncheckedOffsets = false;
+  }
+
+  /** No marker is missing any more, so the coordinator has the outcome that the records got. */
+  private void finishRepair() {
+    TransactionState state = getState(retryCall(this::fetchSettledTransaction));
+    if (state == TransactionState.ONGOING) {
+      return; // A later producer of this id has fenced this one, and continues the repair.
+    }
+    if (state != TransactionState.COMPLETE_COMMIT && Boolean.TRUE.equals(fetchStoredOutcome())) {
+      outcomes.reportLoss(transactionalId, ABORTED_REPAIR);
+    }
+    storeOutcome(null);
+  }
+
+  private @Nullable Boolean fetchStoredOutcome() {
+    return retryCall(outcomes::readOutcomes).get(transactionalId);
+  }
+
+  private void storeOutcome(@Nullable Boolean isCommitted) {
+    if (!Objects.equals(storedOutcome, isCommitted)) {
+      var _ =
+          retryCall(
+              () -> {
+                outcomes.writeOutcome(transactionalId, isCommitted);
+                return true;
+              });
+      storedOutcome = isCommitted;
+    }
+  }
+
+  /** An unused id has no outcome, like one that was initialized after its last transaction. */
+  private static TransactionState getState(Optional<TransactionDescription> last) {
+    return last.map(TransactionDescription::state).orElse(TransactionState.EMPTY);
   }
 
   private MissingMarkers fetchMissingMarkers() throws InterruptedException {
@@ -197,13 +262,23 @@ public final class MarkerCheckingProducer extends TransactionalProducer {
   }
 
   private List<TopicPartition> fetchHangingPartitions(long producerId) throws InterruptedException {
-    List<String> markedTopics = leaderChanges.fetchUnchangedTopics();
-    uncheckedPartitions.removeIf(partition -> markedTopics.contains(partition.topic()));
+    List<TopicPartition> partitions = new ArrayList<>();
+    for (TransactionStart start : fetchOpenTransactions()) {
+      if (start.producerId() == producerId) {
+        partitions.add(start.partition());
+      } else if (start.producerId() == lastProducerId) {
+        throw new KafkaException(
+            "Kafka lost the marker of the transaction at offset %d of partition %s (KAFKA-20734), and has replaced its producer id %d, so the join cannot end it; abort it with kafka-transactions.sh, which loses its records"
+                .formatted(start.offset(), start.partition(), lastProducerId));
+      }
+    }
+    lastProducerId = producerId;
+    return partitions;
+  }
+
+  private List<TransactionStart> fetchOpenTransactions() throws InterruptedException {
     try {
-      return topics.fetchOpenTransactions(uncheckedPartitions).stream()
-          .filter(start -> start.producerId() == producerId)
-          .map(TransactionStart::partition)
-          .toList();
+      return topics.fetchOpenTransactions(uncheckedPartitions);
     } catch (RetriableException e) {
       uncheckedPartitions.retainAll(topics.fetchPartitions()); // A topic may have been deleted.
       throw e;

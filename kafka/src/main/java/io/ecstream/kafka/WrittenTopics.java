@@ -1,15 +1,14 @@
 package io.ecstream.kafka;
 
 import io.ecstream.kafka.TransactionInspector.TransactionStart;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
@@ -18,21 +17,13 @@ import org.apache.kafka.common.errors.UnsupportedVersionException;
 public final class WrittenTopics {
   private final Admin admin;
   private final Set<String> topics = ConcurrentHashMap.newKeySet();
-  private final Set<String> unreadableTopics = ConcurrentHashMap.newKeySet();
-  private final Duration markerTimeout;
   private final Consumer<String> onSkip;
 
   /** The {@code topics} need not exist yet. */
-  public WrittenTopics(
-      Admin admin, Collection<String> topics, Duration markerTimeout, Consumer<String> onSkip) {
+  public WrittenTopics(Admin admin, Collection<String> topics, Consumer<String> onSkip) {
     this.admin = admin;
     this.topics.addAll(topics);
-    this.markerTimeout = markerTimeout;
     this.onSkip = onSkip;
-  }
-
-  List<String> listUnreadableTopics() {
-    return List.copyOf(unreadableTopics);
   }
 
   List<TopicPartition> fetchPartitions() throws InterruptedException {
@@ -50,32 +41,22 @@ public final class WrittenTopics {
     return partitions;
   }
 
-  /**
-   * Waits for the leaders of {@code partitions}. A topic that the join may not read does not show
-   * its producers, so this waits until its transactions have ended, and throws if one hangs.
-   */
+  /** Waits for the leaders of {@code partitions}. Throws if the join may not read one of them. */
   List<TransactionStart> fetchOpenTransactions(Collection<TopicPartition> partitions)
       throws InterruptedException {
-    List<TopicPartition> readable = new ArrayList<>();
-    Set<String> awaitedTopics = new HashSet<>();
-    for (TopicPartition partition : partitions) {
-      if (unreadableTopics.contains(partition.topic())) {
-        awaitedTopics.add(partition.topic());
-      } else if (topics.contains(partition.topic())) {
-        readable.add(partition);
-      }
-    }
-    for (String topic : awaitedTopics) {
-      TransactionInspector.inspectTopic(admin, topic).waitForMarkers(markerTimeout);
-    }
     try {
-      return TransactionInspector.fetchTransactionStarts(admin, readable);
+      return TransactionInspector.fetchTransactionStarts(
+          admin,
+          partitions.stream().filter(partition -> topics.contains(partition.topic())).toList());
     } catch (TopicAuthorizationException e) {
-      unreadableTopics.addAll(e.unauthorizedTopics());
+      throw new KafkaException(
+          "the join needs Read on the topics %s, to find transaction markers that Kafka has lost; grant it"
+              .formatted(e.unauthorizedTopics()),
+          e);
     } catch (UnsupportedVersionException _) {
       omitAllTopics();
+      return List.of();
     }
-    return fetchOpenTransactions(readable);
   }
 
   /** For brokers that describe no producers or transactions. */

@@ -3,6 +3,7 @@ package io.ecstream.cli.kafka;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.ecstream.cli.ConfigOption;
+import io.ecstream.cli.DurationConverter;
 import io.ecstream.client.ProducerInspector;
 import io.ecstream.kafka.JobTracker;
 import io.ecstream.kafka.join.JoinCounter;
@@ -23,9 +24,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -36,6 +35,7 @@ import picocli.CommandLine.Spec;
     name = "join",
     description = {
       "Keep scored events for a window, and write each to --topic when its label arrives.",
+      "An id names one event and one label. Repeated scans have a common label_id field.",
       "Killed and run again, it continues with no gap or repeat. Several processes share the work."
     })
 final class JoinCommand implements Callable<Integer> {
@@ -64,14 +64,14 @@ final class JoinCommand implements Callable<Integer> {
       names = "--labels-topic",
       required = true,
       paramLabel = "NAME",
-      description = "JSON records with an event's id and its label.")
+      description = "JSON records with a label, and an event's id or a label_id.")
   private String labelsTopic;
 
   @Option(
       names = "--window",
       required = true,
       paramLabel = "DURATION",
-      converter = WindowConverter.class,
+      converter = DurationConverter.class,
       description = "How long an event waits for its label, such as 30s, 90m, 48h or 7d.")
   private Duration window;
 
@@ -89,9 +89,14 @@ final class JoinCommand implements Callable<Integer> {
   private double keptShare = 1;
 
   @Option(
+      names = "--match-streams",
+      description = "Each stream has its own ids, and each label has a stream field.")
+  private boolean matchesStreams;
+
+  @Option(
       names = "--ids-span-streams",
       description =
-          "Apply a label without a stream field to its id in every stream, and ignore its key.")
+          "Give one label to the events that release 0.4.0 or 0.3.0 stored with one id in several streams.")
   private boolean idsSpanStreams;
 
   @Option(
@@ -127,6 +132,7 @@ final class JoinCommand implements Callable<Integer> {
             window,
             keptShare,
             partitionCount,
+            matchesStreams,
             idsSpanStreams,
             recordOptions.skipsInvalidRecords(),
             recordOptions.skipsDeleted);
@@ -166,17 +172,6 @@ final class JoinCommand implements Callable<Integer> {
               () -> counters.getTotals().counts().getOrDefault(counter, 0L))
           .description("A counter of the join, summed over the partitions of this process")
           .register(registry);
-    }
-  }
-
-  static final class WindowConverter implements ITypeConverter<Duration> {
-    @Override
-    public Duration convert(String text) {
-      if (!text.matches("[0-9]{1,7}[smhd]")) {
-        throw new CommandLine.TypeConversionException(
-            "'%s' is not an integer followed by s, m, h or d".formatted(text));
-      }
-      return Duration.parse((text.endsWith("d") ? "P" : "PT") + text);
     }
   }
 

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import io.ecstream.kafka.GroupInputsTopic;
+import io.ecstream.kafka.KafkaClients;
 import io.ecstream.kafka.MarkerCheckingProducer;
 import io.ecstream.kafka.OffsetMarkerCheck;
+import io.ecstream.kafka.TransactionOutcomes;
 import io.ecstream.kafka.WrittenTopics;
 import java.util.List;
 import java.util.Map;
@@ -56,10 +59,18 @@ abstract class FailedTransactionCases extends KafkaFixture {
             inputTopic,
             "group.id",
             inputTopic);
-    WrittenTopics topics = new WrittenTopics(admin, List.of(), TIMEOUT, _ -> {});
+    WrittenTopics topics = new WrittenTopics(admin, List.of(), _ -> {});
+    var kafka = new KafkaClients(Map.of("bootstrap.servers", broker.address()));
+    var inputs = new GroupInputsTopic(kafka, admin, inputTopic, false, _ -> {});
+    var outcomes = new TransactionOutcomes(inputs, false, _ -> {});
     try (var writer =
             new MarkerCheckingProducer(
-                settings, admin, topics, new OffsetMarkerCheck(admin, inputTopic), failureCounts);
+                settings,
+                admin,
+                topics,
+                new OffsetMarkerCheck(admin, inputTopic),
+                outcomes,
+                failureCounts);
         var member =
             new KafkaConsumer<>(
                 settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {

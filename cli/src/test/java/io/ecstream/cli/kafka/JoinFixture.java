@@ -21,6 +21,7 @@ abstract class JoinFixture extends KafkaFixture {
   String applicationId;
   Path logFile;
   Path propertiesFile;
+  int partitionCount = 1;
 
   @BeforeEach
   void createJoinTopics() throws Exception {
@@ -101,19 +102,9 @@ abstract class JoinFixture extends KafkaFixture {
     sendRecord(labelsTopic, partition, key, "{'event_id':%d,'label':%d}".formatted(id, label));
   }
 
-  /**
-   * Returns in a later millisecond, so that the records' timestamps have the order of the calls.
-   */
   static void sendRecord(String topic, int partition, @Nullable String key, String value)
       throws Exception {
-    long timestamp =
-        producer
-            .send(new ProducerRecord<>(topic, partition, key, value.replace('\'', '"')))
-            .get()
-            .timestamp();
-    while (System.currentTimeMillis() <= timestamp) {
-      Thread.onSpinWait();
-    }
+    producer.send(new ProducerRecord<>(topic, partition, key, value.replace('\'', '"'))).get();
   }
 
   Object[] listStateArguments(String stateName, String window, String... options) {
@@ -123,7 +114,7 @@ abstract class JoinFixture extends KafkaFixture {
             "--results-topic=" + outputTopic,
             "--labels-topic=" + labelsTopic,
             "--window=" + window,
-            "--partitions=1",
+            "--partitions=" + partitionCount,
             "--threads=2",
             "--state-directory=" + getStateDirectory(stateName),
             "--kafka-config=" + propertiesFile);

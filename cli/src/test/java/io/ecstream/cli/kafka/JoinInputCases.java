@@ -25,24 +25,20 @@ abstract class JoinInputCases extends JoinFixture {
   void attachesNothingOfAnotherEventInABacklog() throws Exception {
     List<String> expected = new ArrayList<>();
     for (int id = 0; id < 90; id += 3) {
-      sendScoredEvent(2, "kiel", id, 0.1);
-      sendLabel(1, "kiel", id, 0);
-      sendScoredEvent(2, "kiel", id, 0.2);
-      sendLabel(0, Integer.toString(id), id, 1);
+      sendScoredEvent(0, "kiel", id, 0.1);
+      sendScoredEvent(1, "ulm", id, 0.2);
+      sendRecord(labelsTopic, 0, "ulm", "{'stream':'kiel','event_id':%d,'label':0}".formatted(id));
+      sendRecord(labelsTopic, 1, null, "{'stream':'ulm','event_id':%d,'label':1}".formatted(id));
+      sendRecord(labelsTopic, 2, null, "{'stream':'ulm','label_id':%d,'label':0}".formatted(id));
       expected.addAll(List.of(id + " 0.1 0 0.1", id + " 0.2 1 0.2"));
-
-      sendScoredEvent(0, "kiel", id + 1, 0.3);
-      sendScoredEvent(1, "ulm", id + 1, 0.4);
-      sendLabel(0, "kiel", id + 1, 0);
-      sendLabel(1, "ulm", id + 1, 0);
-      sendLabel(2, "ulm", id + 1, 1);
-      expected.addAll(List.of((id + 1) + " 0.3 0 0.3", (id + 1) + " 0.4 1 0.4"));
-
-      sendScoredEvent(2, "kiel", id + 2, 0.5);
-      sendScoredEvent(0, "kiel", id + 2, 0.6);
-      sendLabel(0, null, id + 2, 1);
-      expected.addAll(List.of((id + 2) + " 0.5 1 none", (id + 2) + " 0.6 1 none"));
+      for (int scan = 1; scan <= 2; scan++) {
+        String event = "{'event_id':%d,'label_id':%d,'x':%d,'y':0}".formatted(id + scan, id, scan);
+        sendRecord(inputTopic, scan, "ulm", event);
+        sendResult("ulm", id + scan, scan / 4.0);
+        expected.add("%d %d 0 %s".formatted(id + scan, scan, scan / 4.0));
+      }
     }
+    sendScoredEvent(0, "kiel", -1, 0.5);
     // No offset is ever committed for a partition that has only aborted records.
     try (var transactional = createTransactionalProducer()) {
       transactional.beginTransaction();
@@ -50,10 +46,11 @@ abstract class JoinInputCases extends JoinFixture {
       transactional.abortTransaction();
     }
 
-    try (var _ = startJoin()) {
+    // The window is shorter than the way of a group's label to its events.
+    partitionCount = 3;
+    try (var _ = startJoinWithState("state", "1s", "--match-streams")) {
+      waitForCounter("expired_events", 1);
       assertThat(waitForOutput(expected.size())).containsExactlyInAnyOrderElementsOf(expected);
-      waitForCounter("ambiguous_predictions", 60);
-      waitForCounter("corrected_labels", 30);
     }
   }
 
@@ -64,20 +61,25 @@ abstract class JoinInputCases extends JoinFixture {
     sendScoredEvent(0, "kiel", 1, 0.5);
     sendRecord(labelsTopic, 0, "kiel", "late");
     sendLabel(0, "kiel", 1, 1);
+    sendLabel(0, "kiel", 2, 1);
+    sendLabel(0, "kiel", 2, 0);
 
     try (var join =
         MonitoredProcess.startCommand(
             listStateArguments("state", "1h", "--dead-letter-topic=" + deadLetterTopic))) {
       join.waitForMetric("join_labelled_events", "1");
-      join.waitForMetric("invalid_records_total", "[1-9]");
-      join.waitForMetric("position_records", "4");
+      join.waitForMetric("invalid_records_total", "[2-9]");
+      join.waitForMetric("position_records", "6");
       join.waitForMetric("lag_records", "0");
       assertThat(join.fetchPath("/health").statusCode()).isEqualTo(200);
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThat(readRecords(listPartitions(deadLetterTopic)))
+                      .extracting(letter -> letter.value())
+                      .containsExactlyInAnyOrder("late", "{\"event_id\":2,\"label\":0}"));
     }
-
-    assertThat(readRecords(listPartitions(deadLetterTopic)))
-        .extracting(letter -> letter.value())
-        .containsOnly("late");
   }
 
   /** Under group.protocol=streams, Kafka Streams would not use the join's consumer. */

@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -355,44 +354,101 @@ abstract class LostMarkerCases extends SecondBrokerFixture {
     runWithoutSecondBroker(
         List.of(() -> Futures.getUnchecked(admin.fenceProducers(transactionalIds).all())));
 
-    try (var join = startJoinWithState(secondStateName, "1h")) {
+    // The fencing has initialized the ids, so their coordinator no longer has the outcome.
+    try (var join = startJoinWithState(secondStateName, "1h", "--skip-deleted")) {
       waitForCounter("labelled_events", 1);
       waitForTransactionMarkers(listPartitions(labelledTopic));
       stopJoin(join);
     }
 
+    assertThat(logFile).content().contains("its outcome is unknown");
     // A hanging transaction blocks the read.
     await().untilAsserted(() -> assertThat(readValues(listPartitions(labelledTopic))).hasSize(1));
   }
 
+  /** Two repairs are interrupted after the initialization has erased their outcomes. */
   @Test
-  void keepsALabelledEventWhoseCommitMarkerIsLost() throws Exception {
-    assertRepairOfCommit(false);
-  }
-
-  @Test
-  @ExpectedFailure("the initialization of a transactional id erases its last outcome")
-  void keepsALabelledEventAfterAnInterruptedRepair() throws Exception {
-    assertRepairOfCommit(true);
-  }
-
-  private void assertRepairOfCommit(boolean isInterrupted) throws Exception {
-    String transactionalId = applicationId + "-" + UUID.randomUUID() + "-1";
-    moveTopic(labelledTopic, 2);
-    try (var writer = createInitializedProducer(transactionalId)) {
-      writer.beginTransaction();
-      writer.send(createLabelledRecord(1)).get();
-      runWithoutSecondBroker(List.of(writer::commitTransaction));
-    }
-    if (isInterrupted) {
-      createInitializedProducer(transactionalId).close();
-    }
+  void endsEachHangingTransactionOfTheJoinWithItsOutcome() throws Exception {
+    List<String> transactionalIds = loseMarkers(true, true, false, false);
+    interruptRepair(transactionalIds.get(1));
+    interruptRepair(transactionalIds.get(3));
 
     try (var _ = startJoin()) {
       waitForTransactionMarkers(listPartitions(labelledTopic));
     }
 
-    assertThat(readIds(labelledTopic)).containsExactly(1L);
+    assertThat(readIds(labelledTopic)).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void reportsACommitThatItCannotRepair() throws Exception {
+    List<String> transactionalIds = loseMarkers(true, true);
+    createInitializedProducer(transactionalIds.getFirst()).close();
+    interruptRepair(transactionalIds.getLast());
+    // Kafka aborts the transaction of a repair whose process is killed.
+    try (var writer = createInitializedProducer(transactionalIds.getLast())) {
+      writer.beginTransaction();
+      writer.send(createLabelledRecord(2)).get();
+      writer.abortTransaction();
+    }
+
+    assertLossIsReported(transactionalIds.getFirst(), "its outcome is unknown");
+    assertLossIsReported(transactionalIds.getLast(), "has aborted committed records");
+    waitForTransactionMarkers(listPartitions(labelledTopic));
+    assertThat(readIds(labelledTopic)).isEmpty();
+  }
+
+  /** Each start fails until one skips the loss. */
+  private void assertLossIsReported(String transactionalId, String expectedText) throws Exception {
+    for (boolean skipsLosses : List.of(false, false, true)) {
+      try (var writer = createJoinProducer(admin, transactionalId, createOutcomes(skipsLosses))) {
+        if (skipsLosses) {
+          writer.initTransactions();
+        } else {
+          assertThatThrownBy(writer::initTransactions)
+              .hasMessageContainingAll(transactionalId, expectedText, "--skip-deleted");
+        }
+      }
+    }
+    try (var writer = createJoinProducer(admin, transactionalId, createOutcomes(false))) {
+      writer.initTransactions();
+    }
+  }
+
+  /** Returns the transactional ids. Each has written its index as an event id. */
+  private List<String> loseMarkers(boolean... areCommitted) throws Exception {
+    moveTopic(labelledTopic, 2);
+    List<String> transactionalIds = new ArrayList<>();
+    List<Runnable> endings = new ArrayList<>();
+    try (Closer closer = Closer.create()) {
+      for (int index = 0; index < areCommitted.length; index++) {
+        transactionalIds.add(applicationId + "-" + UUID.randomUUID() + "-1");
+        var writer = closer.register(createInitializedProducer(transactionalIds.getLast()));
+        writer.beginTransaction();
+        writer.send(createLabelledRecord(index)).get();
+        endings.add(areCommitted[index] ? writer::commitTransaction : writer::abortTransaction);
+      }
+      runWithoutSecondBroker(endings);
+    }
+    return transactionalIds;
+  }
+
+  /** Ends the repair at its first request after the initialization. */
+  private void interruptRepair(String transactionalId) throws Exception {
+    try (Admin failing =
+            new ForwardingAdmin(Map.of("bootstrap.servers", broker.address())) {
+              @Override
+              public DescribeTransactionsResult describeTransactions(
+                  Collection<String> ids, DescribeTransactionsOptions options) {
+                if (fetchTransactionState(transactionalId) == TransactionState.EMPTY) {
+                  throw new IllegalStateException("interrupted");
+                }
+                return super.describeTransactions(ids, options);
+              }
+            };
+        var writer = createJoinProducer(failing, transactionalId, createOutcomes(false))) {
+      assertThatThrownBy(writer::initTransactions).hasMessage("interrupted");
+    }
   }
 
   @Test
@@ -401,46 +457,10 @@ abstract class LostMarkerCases extends SecondBrokerFixture {
   }
 
   @Test
-  void keepsACommitOfTheJoinsProducerWithoutReadPermission() throws Exception {
-    try (Admin unauthorized = createAdminWithoutRead()) {
-      assertThatThrownBy(() -> assertCommitSurvivesNextAbort(unauthorized))
-          .hasMessageContaining("needs Read on topic");
-    }
-
-    try (var writer = createJoinProducer(admin)) {
-      writer.initTransactions();
-      writer.beginTransaction();
-      writer.send(createLabelledRecord(2)).get();
-      writer.abortTransaction();
-    }
-    assertThat(readIds(labelledTopic)).containsExactly(1L);
-  }
-
-  /** During a rebalance, the other thread commits only after this one has polled again. */
-  @Test
-  void commitsBesideAnOpenTransactionWithoutReadPermission() throws Exception {
-    // Every broker must have the topic's metadata, and the second one has just started.
-    moveTopic(labelledTopic, 2);
-    waitForPartitions(labelledTopic);
-    try (Admin unauthorized = createAdminWithoutRead();
-        var writer = createJoinProducer(unauthorized);
-        var otherWriter = createInitializedProducer(applicationId + "-other")) {
-      writer.initTransactions();
-      writer.beginTransaction();
-      otherWriter.beginTransaction();
-      otherWriter.send(createLabelledRecord(1)).get();
-      writer.send(createLabelledRecord(2)).get();
-
-      assertThatCode(writer::commitTransaction).doesNotThrowAnyException();
-    }
-  }
-
-  @Test
   void keepsTheJoinsGroupOffsetWhoseCommitMarkerIsLost() throws Exception {
     TopicPartition partition = new TopicPartition(inputTopic, 0);
     Map<String, Object> settings =
         Map.of("bootstrap.servers", broker.address(), "group.id", applicationId);
-    createTopic(applicationId + "-inputs");
     moveTopic("__consumer_offsets", 2);
     try (var member =
         new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
@@ -458,8 +478,7 @@ abstract class LostMarkerCases extends SecondBrokerFixture {
   }
 
   @Test
-  @ExpectedFailure("a transaction that is ongoing before the initialization counts as aborted")
-  void keepsACommitThatIsInFlightWhileTheJoinsProducerStarts() throws Exception {
+  void reportsACommitThatIsInFlightWhileTheJoinsProducerStarts() throws Exception {
     moveTopic(labelledTopic, 2);
     DescribeTransactionsResult ongoing;
     try (var writer = createInitializedProducer(applicationId)) {
@@ -482,10 +501,8 @@ abstract class LostMarkerCases extends SecondBrokerFixture {
               }
             };
         var writer = createJoinProducer(delayed)) {
-      writer.initTransactions();
+      assertThatThrownBy(writer::initTransactions).hasMessageContaining("its outcome is unknown");
     }
-
-    assertThat(readIds(labelledTopic)).containsExactly(1L);
   }
 
   private void assertCommitSurvivesNextAbort(Admin joinAdmin) throws Exception {

@@ -23,7 +23,9 @@ import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Exports that may not read their topic, and so cannot recover a commit without its marker. */
+/**
+ * Commands that may not read their output topic, and so cannot recover a commit without its marker.
+ */
 abstract class ReadPermissionCases extends KafkaFixture {
   @Test
   void beginsNoTransactionWhileAMarkerIsMissing(@TempDir Path brokerDirectory) throws Exception {
@@ -77,6 +79,34 @@ abstract class ReadPermissionCases extends KafkaFixture {
 
       try (var restartedBroker = ownBroker.restart()) {
         assertExportOutcome(restartedBroker, 1, "grant it Read on topic");
+      }
+    }
+  }
+
+  @Test
+  void refusesToStartAJoin(@TempDir Path brokerDirectory) throws Exception {
+    try (var ownBroker = startAuthorizingBroker(brokerDirectory);
+        Admin ownAdmin = Admin.create(Map.of("bootstrap.servers", ownBroker.address()))) {
+      createOutputTopic(ownBroker);
+      revokeReadPermission(ownBroker);
+      List<String> inputs = List.of("events", "results", "labels");
+      ownAdmin
+          .createTopics(inputs.stream().map(name -> new NewTopic(name, 1, (short) 1)).toList())
+          .all()
+          .get();
+      Stream<String> options =
+          Stream.concat(
+              inputs.stream().map(name -> "--%s-topic=%1$s".formatted(name)),
+              Stream.of("--window=1h", "--state-directory=" + brokerDirectory.resolve("state")));
+      Object[] arguments = listArguments("join", outputTopic, options.toArray(String[]::new));
+
+      try (var join = MonitoredProcess.startConnector(ownBroker, arguments)) {
+        Process process = join.process().process();
+        await().atMost(TIMEOUT).until(() -> !process.isAlive());
+        assertThat(process.exitValue()).isOne();
+        assertThat(join.logFile())
+            .content()
+            .contains("the join needs Read on the topics [%s]".formatted(outputTopic));
       }
     }
   }

@@ -1,7 +1,6 @@
 package io.ecstream.cli.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -14,21 +13,28 @@ import io.ecstream.kafka.LossReporter;
 import io.ecstream.kafka.MarkerCheckingProducer;
 import io.ecstream.kafka.OffsetMarkerCheck;
 import io.ecstream.kafka.WrittenTopics;
-import io.ecstream.testing.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTransactionsOptions;
+import org.apache.kafka.clients.admin.DescribeTransactionsResult;
+import org.apache.kafka.clients.admin.ForwardingAdmin;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
+import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.clients.admin.internals.CoordinatorKey;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -100,14 +106,14 @@ abstract class SecondBrokerCases extends SecondBrokerFixture {
         .alterConsumerGroupOffsets(applicationId, Map.of(partition, new OffsetAndMetadata(1)))
         .all()
         .get();
-    createTopic(applicationId + "-inputs");
-    var topics = new WrittenTopics(admin, List.of(), TIMEOUT, _ -> {});
+    var outcomes = createOutcomes(false);
+    var topics = new WrittenTopics(admin, List.of(), _ -> {});
     Map<String, Object> settings = Map.of("bootstrap.servers", broker.address());
     moveTopic("__consumer_offsets", 2);
     try {
       loseOffsetMarker(topics, Map.of(partition, new OffsetAndMetadata(2)), isCommitted);
       assertThat(fetchStableOffsets()).isEmpty();
-      var abandoned = new AbandonedTransactions(admin, topics, applicationId, settings);
+      var abandoned = new AbandonedTransactions(admin, topics, outcomes, applicationId, settings);
 
       // A call fails if the client still has the address of an earlier second broker.
       await()
@@ -126,16 +132,46 @@ abstract class SecondBrokerCases extends SecondBrokerFixture {
     }
   }
 
+  /** Kafka replaces a producer id after 32,767 transactions; another id's description stands in. */
   @Test
-  @ExpectedFailure("without Read, a starting producer takes any open transaction for a hanging one")
-  void startsBesideAnOpenTransactionWithoutReadPermission() throws Exception {
-    try (Admin unauthorized = createAdminWithoutRead();
-        var writer = createJoinProducer(unauthorized);
-        var otherWriter = createInitializedProducer(applicationId + "-other")) {
-      otherWriter.beginTransaction();
-      otherWriter.send(createLabelledRecord(1)).get();
+  void reportsAHangingTransactionOfAReplacedProducerId() throws Exception {
+    String formerId = applicationId + "-former";
+    AtomicReference<String> describedId = new AtomicReference<>(formerId);
+    try (var formerWriter = createInitializedProducer(formerId);
+        Admin redirecting =
+            new ForwardingAdmin(Map.of("bootstrap.servers", broker.address())) {
+              @Override
+              public DescribeTransactionsResult describeTransactions(
+                  Collection<String> ids, DescribeTransactionsOptions options) {
+                return renameDescription(
+                    super.describeTransactions(List.of(describedId.get()), options)
+                        .description(describedId.get()));
+              }
+            };
+        var writer = createJoinProducer(redirecting)) {
+      writer.initTransactions();
+      formerWriter.beginTransaction();
+      formerWriter.send(createLabelledRecord(1)).get();
+      describedId.set(applicationId);
+      writer.beginTransaction();
+      writer.send(createLabelledRecord(2)).get();
 
-      assertThatCode(writer::initTransactions).doesNotThrowAnyException();
+      assertThatThrownBy(writer::commitTransaction)
+          .hasMessageContainingAll("has replaced its producer id", "kafka-transactions.sh");
+      formerWriter.abortTransaction();
+    }
+  }
+
+  /** Returns {@code description} as that of the join's id. The constructor is not public. */
+  private DescribeTransactionsResult renameDescription(
+      KafkaFuture<TransactionDescription> description) {
+    try {
+      var constructor = DescribeTransactionsResult.class.getDeclaredConstructor(Map.class);
+      constructor.setAccessible(true);
+      return constructor.newInstance(
+          Map.of(CoordinatorKey.byTransactionalId(applicationId), description));
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError(e.getMessage(), e);
     }
   }
 
@@ -158,6 +194,7 @@ abstract class SecondBrokerCases extends SecondBrokerFixture {
                 admin,
                 topics,
                 new OffsetMarkerCheck(admin, applicationId),
+                createOutcomes(false),
                 ConcurrentHashMultiset.create());
         var member =
             new KafkaConsumer<>(

@@ -5,29 +5,24 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.util.concurrent.Futures;
+import io.ecstream.kafka.GroupInputsTopic;
 import io.ecstream.kafka.KafkaClients;
 import io.ecstream.kafka.MarkerCheckingProducer;
 import io.ecstream.kafka.OffsetMarkerCheck;
+import io.ecstream.kafka.TransactionOutcomes;
 import io.ecstream.kafka.WrittenTopics;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.DescribeProducersOptions;
-import org.apache.kafka.clients.admin.DescribeProducersResult;
-import org.apache.kafka.clients.admin.ForwardingAdmin;
 import org.apache.kafka.clients.admin.ListTransactionsOptions;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 @SuppressWarnings("NullAway.Init") // startSecondBroker sets the field.
 abstract class SecondBrokerFixture extends JoinFixture {
   KafkaBroker secondBroker;
+  private boolean hasInputsTopic;
 
   @BeforeEach
   void startSecondBroker(@TempDir Path secondDirectory) throws Exception {
@@ -83,26 +79,31 @@ abstract class SecondBrokerFixture extends JoinFixture {
     waitForBrokerCount(2);
   }
 
-  Admin createAdminWithoutRead() {
-    return new ForwardingAdmin(Map.of("bootstrap.servers", broker.address())) {
-      @Override
-      public DescribeProducersResult describeProducers(
-          Collection<TopicPartition> partitions, DescribeProducersOptions options) {
-        if (!partitions.isEmpty()) {
-          throw new TopicAuthorizationException(Set.of(labelledTopic));
-        }
-        return super.describeProducers(partitions, options);
-      }
-    };
+  MarkerCheckingProducer createJoinProducer(Admin joinAdmin) throws Exception {
+    return createJoinProducer(joinAdmin, applicationId, createOutcomes(false));
   }
 
-  MarkerCheckingProducer createJoinProducer(Admin joinAdmin) {
+  MarkerCheckingProducer createJoinProducer(
+      Admin joinAdmin, String transactionalId, TransactionOutcomes outcomes) {
     return new MarkerCheckingProducer(
-        Map.of("bootstrap.servers", broker.address(), "transactional.id", applicationId),
+        Map.of("bootstrap.servers", broker.address(), "transactional.id", transactionalId),
         joinAdmin,
-        new WrittenTopics(joinAdmin, List.of(labelledTopic), Duration.ofSeconds(1), _ -> {}),
+        new WrittenTopics(joinAdmin, List.of(labelledTopic), _ -> {}),
         new OffsetMarkerCheck(joinAdmin, applicationId),
+        outcomes,
         ConcurrentHashMultiset.create());
+  }
+
+  /** Creates the topic of the outcomes on the first broker. */
+  TransactionOutcomes createOutcomes(boolean skipsLosses) throws Exception {
+    var kafka = new KafkaClients(Map.of("bootstrap.servers", broker.address()));
+    var topic = new GroupInputsTopic(kafka, admin, applicationId, false, _ -> {});
+    if (!hasInputsTopic) {
+      hasInputsTopic = true;
+      createTopic(applicationId + "-inputs");
+      moveTopic(applicationId + "-inputs", 1);
+    }
+    return new TransactionOutcomes(topic, skipsLosses, _ -> {});
   }
 
   ProducerRecord<byte[], byte[]> createLabelledRecord(int eventId) {

@@ -11,12 +11,16 @@ import io.ecstream.protocol.InvalidEventException;
 import io.ecstream.protocol.v1.JobDescription;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The records of the label join. Thread-safe. Decoding throws {@link InvalidEventException}. */
 public final class JoinJson {
+  /** The field that repeated scans have in common, and that their label names. */
+  public static final String LABEL_ID_FIELD = "label_id";
+
   private final FieldNames names;
   private final EventValidator labelValidator;
 
@@ -46,8 +50,61 @@ public final class JoinJson {
     return convertOutcome(values, format.names(), Double.NaN).id();
   }
 
-  public Outcome decodeLabel(byte @Nullable [] value) {
-    Outcome label = convertOutcome(JsonFields.readValues(value), names, Double.NaN);
+  /**
+   * Returns the label_id of an event or a label as text. Returns null if it has none, or if the job
+   * uses that name for a column.
+   */
+  public @Nullable String decodeLabelId(byte @Nullable [] value) {
+    if (names.findField(LABEL_ID_FIELD) != FieldNames.UNKNOWN) {
+      return null;
+    }
+    List<JsonValue> ids =
+        JsonFields.parseObject(
+            value,
+            parser -> {
+              List<JsonValue> values = new ArrayList<>();
+              for (String name = parser.nextFieldName();
+                  name != null;
+                  name = parser.nextFieldName()) {
+                if (isLabelIdField(name)) {
+                  values.add(JsonFields.readValue(name, parser));
+                } else {
+                  parser.nextToken();
+                  parser.skipChildren();
+                }
+              }
+              return values;
+            });
+    if (ids.size() > 1) {
+      throw new InvalidEventException(
+          "%d fields are named '%s'; keep one".formatted(ids.size(), LABEL_ID_FIELD));
+    }
+    if (ids.isEmpty() || ids.getFirst().token() == JsonToken.VALUE_NULL) {
+      return null;
+    }
+    JsonValue id = ids.getFirst();
+    String text = id.isString() ? id.text() : Long.toString(id.convertToIntegerId());
+    // An empty text stands for a missing value, and would put unrelated events into one group.
+    return text.isEmpty() ? null : text;
+  }
+
+  /** {@code labelId} is the result of {@link #decodeLabelId}, and the outcome's id unless null. */
+  public Outcome decodeLabel(byte @Nullable [] value, @Nullable String labelId) {
+    EventFields fields =
+        JsonFields.convertValues(JsonFields.readValues(value), names, FieldNames.LABEL + 1);
+    if (labelId == null) {
+      JsonFields.requireId(fields, names);
+    } else if (fields.presentFields.get(FieldNames.EVENT_ID)) {
+      throw new InvalidEventException(
+          "the label has the fields '%s' and '%s', expected one of them"
+              .formatted(names.getName(FieldNames.EVENT_ID), LABEL_ID_FIELD));
+    }
+    Outcome label =
+        new Outcome(
+            labelId != null ? labelId : fields.formatId(),
+            fields.stream,
+            fields.numbers[FieldNames.LABEL],
+            Double.NaN);
     if (Double.isNaN(label.label())) {
       throw new InvalidEventException(
           "field '%s' is absent or null".formatted(names.getName(FieldNames.LABEL)));
@@ -122,6 +179,11 @@ public final class JoinJson {
         generator.copyCurrentEvent(parser);
       }
     }
+  }
+
+  private static boolean isLabelIdField(String name) {
+    return name.length() == LABEL_ID_FIELD.length()
+        && FieldNames.normalizeName(name).equals(LABEL_ID_FIELD);
   }
 
   private boolean isReplacedField(String name) {

@@ -1,25 +1,22 @@
 package io.ecstream.kafka.join;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
-import org.apache.kafka.streams.KeyValue;
+import java.util.function.Consumer;
 import org.apache.kafka.streams.state.KeyValueIterator;
 import org.apache.kafka.streams.state.KeyValueStore;
 import org.jspecify.annotations.Nullable;
 
-/** A store of ids, each with an optional JSON text, in the order of their unique arrival times. */
+/** A store of keys, each with a payload, in the order of their unique, positive arrival times. */
 final class ArrivalQueue {
   private static final int SCAN_ARRIVAL_COUNT = 1_000;
 
-  /** Identifies the entry of {@code id} that arrived at {@code nanos}. */
-  record Arrival(long nanos, String id) {}
+  /** Starts a window at {@code nanos} for the record of {@code key} in the {@link JoinState}. */
+  record Arrival(long nanos, ByteString key, ByteString payload) {}
 
   private final KeyValueStore<Long, byte[]> store;
 
@@ -30,18 +27,26 @@ final class ArrivalQueue {
     this.store = store;
   }
 
-  void addArrival(long nanos, String id, ByteString json) {
-    byte[] idBytes = id.getBytes(UTF_8);
-    ByteBuffer value = ByteBuffer.allocate(Integer.BYTES + idBytes.length + json.size());
-    json.copyTo(value.putInt(idBytes.length).put(idBytes));
+  void putArrival(long nanos, ByteString key, ByteString payload) {
+    ByteBuffer value = ByteBuffer.allocate(Integer.BYTES + key.size() + payload.size());
+    key.copyTo(value.putInt(key.size()));
+    payload.copyTo(value);
     store.put(nanos, value.array());
   }
 
-  byte @Nullable [] readJson(long nanos) {
+  @Nullable Arrival readArrival(long nanos) {
     byte[] value = store.get(nanos);
-    return value == null
-        ? null
-        : Arrays.copyOfRange(value, Integer.BYTES + ByteBuffer.wrap(value).getInt(), value.length);
+    if (value == null) {
+      return null;
+    }
+    ByteBuffer input = ByteBuffer.wrap(value);
+    ByteString key = ByteString.copyFrom(input, input.getInt());
+    return new Arrival(nanos, key, ByteString.copyFrom(input));
+  }
+
+  /** The arrival must exist. */
+  ByteString readPayload(long nanos) {
+    return Objects.requireNonNull(readArrival(nanos)).payload();
   }
 
   void deleteArrival(long nanos) {
@@ -50,40 +55,37 @@ final class ArrivalQueue {
   }
 
   /**
-   * Passes the arrivals up to {@code lastNanos} to {@code handler}, which must delete each or
-   * return false to get it again, until {@code isOverdue} is true after one. Returns whether none
-   * remains.
+   * Passes the arrivals up to {@code lastNanos} to {@code handler}, which must delete each, until
+   * {@code isOverdue} is true after one. Returns whether none remains.
    */
-  boolean drainArrivals(long lastNanos, Predicate<Arrival> handler, BooleanSupplier isOverdue) {
+  boolean drainArrivals(long lastNanos, Consumer<Arrival> handler, BooleanSupplier isOverdue) {
     while (firstNanos <= lastNanos) {
-      List<Arrival> arrivals = scanArrivals(lastNanos);
-      for (Arrival arrival : arrivals) {
-        while (!handler.test(arrival)) {
-          if (isOverdue.getAsBoolean()) {
-            return false;
-          }
+      List<Long> times = scanTimes(lastNanos);
+      for (long nanos : times) {
+        // The handler of an earlier arrival can have changed or deleted this one.
+        Arrival arrival = readArrival(nanos);
+        if (arrival != null) {
+          handler.accept(arrival);
         }
-        firstNanos = arrival.nanos() + 1;
+        firstNanos = nanos + 1;
         if (isOverdue.getAsBoolean()) {
           return false;
         }
       }
-      if (arrivals.size() < SCAN_ARRIVAL_COUNT) {
+      if (times.size() < SCAN_ARRIVAL_COUNT) {
         firstNanos = lastNanos + 1;
       }
     }
     return true;
   }
 
-  private List<Arrival> scanArrivals(long lastNanos) {
-    List<Arrival> arrivals = new ArrayList<>();
+  private List<Long> scanTimes(long lastNanos) {
+    List<Long> times = new ArrayList<>();
     try (KeyValueIterator<Long, byte[]> range = store.range(firstNanos, lastNanos)) {
-      while (arrivals.size() < SCAN_ARRIVAL_COUNT && range.hasNext()) {
-        KeyValue<Long, byte[]> pair = range.next();
-        int idLength = ByteBuffer.wrap(pair.value).getInt();
-        arrivals.add(new Arrival(pair.key, new String(pair.value, Integer.BYTES, idLength, UTF_8)));
+      while (times.size() < SCAN_ARRIVAL_COUNT && range.hasNext()) {
+        times.add(range.next().key);
       }
     }
-    return arrivals;
+    return times;
   }
 }

@@ -16,7 +16,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 /**
  * Writes the barriers that the processors of this process request. The join commits an input's
  * offsets with the records that it forwards, so these are in the repartition topic once the
- * committed offsets have reached the end offsets.
+ * committed offsets have reached the end offsets. Likewise, once the join has then consumed the
+ * repartition topic, that topic has the labels which the groups send to their members.
  */
 final class BarrierSender implements AutoCloseable {
   /** Lets the requests of all partitions share one wait, and bounds an idle join's traffic. */
@@ -47,6 +48,7 @@ final class BarrierSender implements AutoCloseable {
       return;
     }
     progress.waitUntilConsumed();
+    progress.waitUntilTopicConsumed(repartitionTopic);
     List<Future<?>> results = new ArrayList<>();
     for (InputBarrier barrier : unsentBarriers) {
       results.add(

@@ -7,6 +7,7 @@ import io.ecstream.kafka.JobTracker;
 import io.ecstream.kafka.KafkaClients;
 import io.ecstream.kafka.LossReporter;
 import io.ecstream.kafka.MarkerCheckingProducer;
+import io.ecstream.kafka.TransactionOutcomes;
 import io.ecstream.kafka.WrittenTopics;
 import java.time.Duration;
 import java.util.Map;
@@ -30,6 +31,7 @@ record JoinClients(
     KafkaClients kafka,
     Admin admin,
     WrittenTopics writtenTopics,
+    TransactionOutcomes outcomes,
     Multiset<String> failureCounts,
     java.util.function.Consumer<Set<TopicPartition>> onAssignment,
     GroupInputs inputs,
@@ -47,7 +49,7 @@ record JoinClients(
   public Producer<byte[], byte[]> getProducer(Map<String, Object> settings) {
     var producer =
         new MarkerCheckingProducer(
-            settings, admin, writtenTopics, inputs.getOffsetCheck(), failureCounts);
+            settings, admin, writtenTopics, inputs.getOffsetCheck(), outcomes, failureCounts);
     producers.add(producer);
     return producer;
   }

@@ -14,15 +14,17 @@ public enum JoinCounter {
   UNMATCHED_LABELS,
   /** Labels that repeated an earlier one. */
   DUPLICATE_LABELS,
-  /** Labels that differed from a settled one. */
+  /** Skipped labels that contradicted an earlier record of their id. */
   CONFLICTING_LABELS,
-  /** Entries that were removed early, because their id had too many. */
-  EVICTED_RECORDS,
-  /** Labels that a different one replaced before their event was written. */
-  CORRECTED_LABELS,
-  /** Events that were dropped, because their label may have been that of another event. */
+  /** Events that repeated an earlier one. */
+  DUPLICATE_EVENTS,
+  /** Results after the first one of their id. */
+  DUPLICATE_RESULTS,
+  /** Skipped events and results that contradicted an earlier record of their id. */
+  CONFLICTING_EVENTS,
+  /** Kept events that were dropped, because the records of their id contradict each other. */
   AMBIGUOUS_EVENTS,
-  /** Labelled events without a served prediction, because it may have been that of another. */
+  /** Labelled events of an earlier release's state whose served prediction is unknown. */
   AMBIGUOUS_PREDICTIONS,
   /** Events that were dropped at their label, because all their features are missing. */
   FEATURELESS_EVENTS

@@ -3,6 +3,7 @@ package io.ecstream.kafka.join;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The choices of a {@link LabelJoin}.
@@ -10,7 +11,9 @@ import java.util.stream.Stream;
  * @param window the least time for which an event waits for its label, and a label for its event
  * @param keptShare the share of ids to keep, above 0 and at most 1
  * @param partitionCount of the join's state; fixed for the lifetime of the application id
- * @param idsSpanStreams a label without a stream field applies to every stream, whatever its key
+ * @param matchesStreams each stream has its own ids
+ * @param idsSpanStreams the events that an earlier release stored with one id in several streams
+ *     share a label
  * @param skipsInvalidRecords report an invalid record and continue, instead of failing
  * @param skipsDeletedRecords likewise for records that Kafka deleted before they were read
  */
@@ -19,6 +22,7 @@ public record JoinOptions(
     Duration window,
     double keptShare,
     int partitionCount,
+    boolean matchesStreams,
     boolean idsSpanStreams,
     boolean skipsInvalidRecords,
     boolean skipsDeletedRecords) {
@@ -48,10 +52,14 @@ public record JoinOptions(
     if (partitionCount < 1) {
       throw new IllegalArgumentException("--partitions must be positive, found " + partitionCount);
     }
+    if (matchesStreams && idsSpanStreams) {
+      throw new IllegalArgumentException(
+          "--match-streams and --ids-span-streams exclude each other");
+    }
   }
 
-  /** Returns the time after which an id may be reused although its event has no label. */
-  Duration getReuseDelay() {
-    return window.multipliedBy(2);
+  /** Returns the stream that is part of the state's key for a record of {@code stream}. */
+  @Nullable String selectKeyStream(@Nullable String stream) {
+    return matchesStreams ? stream : null;
   }
 }

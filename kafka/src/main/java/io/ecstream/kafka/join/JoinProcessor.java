@@ -2,13 +2,17 @@ package io.ecstream.kafka.join;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.cache.CacheBuilder;
+import com.google.protobuf.ByteString;
 import io.ecstream.kafka.format.JoinJson;
+import io.ecstream.kafka.join.ArrivalQueue.Arrival;
+import io.ecstream.kafka.join.JoinInput.Kind;
+import io.ecstream.protocol.InvalidEventException;
 import java.time.Duration;
-import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.streams.processor.PunctuationType;
 import org.apache.kafka.streams.processor.api.Processor;
 import org.apache.kafka.streams.processor.api.ProcessorContext;
@@ -16,10 +20,10 @@ import org.apache.kafka.streams.processor.api.Record;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the {@link IdJoin} on one partition of ids. Each tick applies the labels that precede the
- * last barrier, and then expires the entries whose window ended before the previous one.
+ * Runs the {@link EventJoin} and the {@link GroupJoin} on one partition of ids. Each input is
+ * applied when it arrives. Each tick expires the windows that ended before the previous barrier.
  */
-final class JoinProcessor implements Processor<String, byte[], byte[], byte[]> {
+final class JoinProcessor implements Processor<byte[], byte[], Route, byte[]>, JoinOutput {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
 
   /** A longer time between two ticks is a pause of the process or an outage of Kafka. */
@@ -34,26 +38,28 @@ final class JoinProcessor implements Processor<String, byte[], byte[], byte[]> {
   /** Leaves a part of each tick interval to the inputs. */
   private static final Duration MAX_WORK_TIME = Duration.ofMillis(200);
 
-  private static final int MAX_CACHED_ID_COUNT = 10_000;
-
   private final FormatCache<JoinJson> json;
   private final JoinOptions options;
   private final JoinServices services;
   private final long workNanos;
 
   @SuppressWarnings("NullAway.Init") // Kafka Streams calls init first.
-  private ProcessorContext<byte[], byte[]> context;
+  private ProcessorContext<Route, byte[]> context;
 
   @SuppressWarnings("NullAway.Init")
   private JoinState state;
 
-  /** For recently used ids, the barrier up to which their pending arrivals are applied. */
-  private final Map<String, Long> appliedNanosById =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumSize(MAX_CACHED_ID_COUNT)
-          .<String, Long>build()
-          .asMap();
+  @SuppressWarnings("NullAway.Init")
+  private EventJoin events;
+
+  @SuppressWarnings("NullAway.Init")
+  private GroupJoin groups;
+
+  @SuppressWarnings("NullAway.Init")
+  private StateMigration migration;
+
+  /** The headers of the input record that is being applied. */
+  private Headers sourceHeaders = new RecordHeaders();
 
   private long lastTickMillis;
   private @Nullable InputBarrier awaitedBarrier;
@@ -76,31 +82,64 @@ final class JoinProcessor implements Processor<String, byte[], byte[], byte[]> {
   }
 
   @Override
-  public void init(ProcessorContext<byte[], byte[]> context) {
+  public void init(ProcessorContext<Route, byte[]> context) {
     this.context = context;
     this.state = new JoinState(context);
+    this.events = new EventJoin(state, options, this);
+    this.groups = new GroupJoin(state, options, this);
+    this.migration = new StateMigration(state, options, this, events, groups);
     this.lastTickMillis = Long.MAX_VALUE;
     this.awaitedBarrier = null;
-    appliedNanosById.clear();
     this.barrierNanos = -1;
     this.previousBarrierNanos = -1;
     context.schedule(TICK_INTERVAL, PunctuationType.WALL_CLOCK_TIME, _ -> handleTick());
   }
 
   @Override
-  public void process(Record<String, byte[]> record) {
+  public void process(Record<byte[], byte[]> record) {
     advanceClock();
     if (record.value() == null) {
       return; // The tombstone only carries a transaction marker.
     }
-    if (record.key() != null) {
-      addInput(record.key(), JoinInput.parseBytes(record.value()));
+    if (RecordCodec.isLegacyRecord(record.value())) {
+      if (record.key() != null) {
+        migration.addLegacyInput(ByteString.copyFrom(record.key()), record.value());
+      }
+    } else if (record.key() != null) {
+      sourceHeaders = record.headers();
+      addInput(JoinInput.parseBytes(record.value()));
     } else if (InputBarrier.parseBytes(context.taskId().partition(), record.value())
         .equals(awaitedBarrier)) {
       previousBarrierNanos = barrierNanos;
       barrierNanos = awaitedBarrierNanos;
       requestBarrier();
     }
+  }
+
+  @Override
+  public void writeEvent(String stream, ByteString event, double label, double servedPrediction) {
+    if (event.isEmpty()) {
+      state.incrementCounter(JoinCounter.FEATURELESS_EVENTS);
+      return;
+    }
+    forwardRecord(
+        new Route(Route.Destination.OUTPUT_TOPIC, stream.getBytes(UTF_8)),
+        json.getValue().addLabel(event.toByteArray(), label, servedPrediction));
+    state.incrementCounter(JoinCounter.LABELLED_EVENTS);
+    if (Double.isNaN(servedPrediction)) {
+      state.incrementCounter(JoinCounter.AMBIGUOUS_PREDICTIONS);
+    }
+  }
+
+  @Override
+  public void sendInput(JoinInput input) {
+    forwardRecord(Route.createInputRoute(input), input.toBytes());
+  }
+
+  @Override
+  public void rejectRecord(SourceRecord source, String reason) {
+    new InvalidRecordHandler(options, services)
+        .handleRecord(context, source, sourceHeaders, new InvalidEventException(reason));
   }
 
   @Override
@@ -120,6 +159,7 @@ final class JoinProcessor implements Processor<String, byte[], byte[], byte[]> {
     // Kafka fences a former owner of the partition only if it commits the offset of a record.
     if (barrierNanos >= 0) {
       state.checkStores();
+      state.recordStreamMatching(options.matchesStreams());
       handleDueArrivals();
     }
     services.counters().publishCounts(context.taskId(), state.readCounters());
@@ -128,54 +168,49 @@ final class JoinProcessor implements Processor<String, byte[], byte[], byte[]> {
   private void handleDueArrivals() {
     long endNanos = services.nanoTime().getAsLong() + workNanos;
     BooleanSupplier isOverdue = () -> services.nanoTime().getAsLong() - endNanos >= 0;
-    if (state.getPendingArrivals().drainArrivals(barrierNanos, this::applyLabels, isOverdue)) {
-      appliedNanosById.clear();
+    if (state.getPendingArrivals().drainArrivals(barrierNanos, this::migratePendingId, isOverdue)) {
       long lastNanos = previousBarrierNanos - TimeUnit.NANOSECONDS.convert(options.window());
-      state
-          .getArrivals()
-          .drainArrivals(lastNanos, arrival -> expireEntries(arrival, lastNanos), isOverdue);
+      state.getArrivals().drainArrivals(lastNanos, this::expireArrival, isOverdue);
     }
   }
 
-  /** Reads all pages of an id only once per page of inputs. A later tick pairs their results. */
-  private void addInput(String id, JoinInput input) {
-    if (input.entry().kind() == JoinEntry.Kind.UNSCORED_EVENT) {
-      state.incrementCounter(JoinCounter.KEPT_EVENTS);
-    }
-    EntryPages pages = new EntryPages(state, id);
-    if (pages.hasEarlierPages() && !pages.isNewestPageFull()) {
-      JoinEntry entry = state.addArrival(id, input.entry(), input.json());
-      pages.appendEntry(entry);
-      state.addPendingArrival(entry.arrivalNanos(), id);
+  private void addInput(JoinInput input) {
+    state.recordStreamMatching(options.matchesStreams());
+    var _ = migration.migrateRecord(RecordCodec.createEventKey(input.getRoutingId(), null));
+    if (input.kind() == Kind.GROUP_MEMBER) {
+      groups.addInput(input);
+    } else if (input.kind() == Kind.GROUP_LABEL) {
+      groups.addLabel(input.labelId(), input);
     } else {
-      openJoin(id, pages).addInput(input, services.maxEntryCount());
+      EventSlot slot = events.findSlot(input.eventId(), input.stream());
+      if (input.kind() == Kind.LABEL
+          && slot.status == EventSlot.Status.MIGRATED_TO_GROUP
+          && slot.acceptsStream(input.stream())) {
+        groups.addLabel(input.eventId(), input);
+      } else {
+        events.addInput(slot, input);
+      }
     }
   }
 
-  private boolean applyLabels(ArrivalQueue.Arrival arrival) {
-    if (arrival.nanos() > appliedNanosById.getOrDefault(arrival.id(), -1L)) {
-      IdJoin join = openJoin(arrival.id(), new EntryPages(state, arrival.id()));
-      if (!join.applyLabels()) {
-        return false;
-      }
-      // A settled label can turn a waiting one into a repeat, which only the next call removes.
-      if (!join.hasChanges()) {
-        appliedNanosById.put(arrival.id(), barrierNanos);
-      }
-    }
+  private void migratePendingId(Arrival arrival) {
+    var _ = migration.migrateRecord(arrival.key());
     state.getPendingArrivals().deleteArrival(arrival.nanos());
-    return true;
   }
 
-  private boolean expireEntries(ArrivalQueue.Arrival arrival, long lastNanos) {
-    // The call for an earlier arrival of the id may have deleted this one.
-    if (state.getArrivals().readJson(arrival.nanos()) == null) {
-      return true;
+  private void expireArrival(Arrival arrival) {
+    if (RecordCodec.isGroupKey(arrival.key())) {
+      groups.expireArrival(arrival);
+      return;
     }
-    // With one call per entry, the expiry of several pages would take quadratic time.
-    EntryPages pages = new EntryPages(state, arrival.id());
-    return openJoin(arrival.id(), pages)
-        .expireEntries(arrival.nanos(), pages.hasEarlierPages() ? lastNanos : arrival.nanos());
+    // The migration can replace or delete the arrival.
+    Arrival current =
+        migration.migrateRecord(arrival.key())
+            ? state.getArrivals().readArrival(arrival.nanos())
+            : arrival;
+    if (current != null) {
+      events.expireArrival(current);
+    }
   }
 
   private void requestBarrier() {
@@ -185,17 +220,9 @@ final class JoinProcessor implements Processor<String, byte[], byte[], byte[]> {
     services.requestBarrier().accept(awaitedBarrier);
   }
 
-  private IdJoin openJoin(String id, EntryPages pages) {
-    return new IdJoin(state, id, pages, barrierNanos, options, this::writeEvent);
-  }
-
-  private void writeEvent(String stream, byte[] event, double label, double servedPrediction) {
-    // With the timestamp of an old input, the output topic's retention could delete it at once.
-    context.forward(
-        new Record<>(
-            stream.getBytes(UTF_8),
-            json.getValue().addLabel(event, label, servedPrediction),
-            context.currentSystemTimeMs()));
+  private void forwardRecord(Route route, byte[] value) {
+    // With the timestamp of an old input, the topic's retention could delete the record at once.
+    context.forward(new Record<>(route, value, context.currentSystemTimeMs()));
   }
 
   private void advanceClock() {

@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param latestFormat reflects the job updates that preceded the record being processed
  * @param maxRecordBytes the greatest size of a record that the join's producer sends
- * @param maxEntryCount the number of entries of one id above which the oldest are evicted
  * @param requestBarrier must not block
  * @param onInvalidRecord gets the problem of a skipped record
  * @param deadLetters null to discard the skipped records
@@ -21,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 record JoinServices(
     Supplier<EventFormat> latestFormat,
     int maxRecordBytes,
-    int maxEntryCount,
     Consumer<InputBarrier> requestBarrier,
     JoinCounters counters,
     Consumer<String> onSkip,

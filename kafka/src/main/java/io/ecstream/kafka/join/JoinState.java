@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.serialization.Serde;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.streams.processor.api.ProcessingContext;
@@ -17,9 +18,10 @@ import org.apache.kafka.streams.state.Stores;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state stores of one partition. The arrival store is in the order of expiry, and holds the
- * events' JSON, so that a change of an id's entries rewrites only a few bytes. The pending store
- * has the arrivals after which a label may be applied.
+ * The state stores of one partition. The entry store has each {@link EventSlot} and {@link
+ * LabelGroup}. The arrival store is in the order of expiry, and holds the events' JSON, so that a
+ * change of a slot rewrites only a few bytes. The pending store names the ids of an earlier release
+ * that can have a complete match.
  *
  * <p>The clock counts only the time during which a join has owned the partition. So neither
  * downtime nor a record's timestamp can expire an event whose label is still unread.
@@ -30,7 +32,7 @@ final class JoinState {
   private static final String PENDING_STORE = "pending";
   private static final String COUNTER_STORE = "counters";
   private static final String CLOCK_KEY = "CLOCK_NANOS";
-  private static final String SCORED_KEY_PREFIX = "SCORED_NANOS_";
+  private static final String MATCH_STREAMS_KEY = "MATCH_STREAMS";
 
   private final KeyValueStore<byte[], byte[]> entries;
   private final ArrivalQueue arrivals;
@@ -65,18 +67,18 @@ final class JoinState {
         defineStore(COUNTER_STORE, Serdes.String(), Serdes.Long()).withCachingEnabled());
   }
 
-  /** Returns a record of {@link EntryPages}. */
-  byte @Nullable [] readEntries(byte[] key) {
+  /** Returns a slot, a group or a record of {@link LegacyPages}. */
+  byte @Nullable [] readRecord(ByteString key) {
     tombstoneChecks.forEach(TombstoneCheck::requireCompleteStore);
-    return entries.get(key);
+    return entries.get(key.toByteArray());
   }
 
-  /** Deletes {@code key} if {@code page} is null. */
-  void writeEntries(byte[] key, byte @Nullable [] page) {
+  /** Deletes {@code key} if {@code record} is null. */
+  void writeRecord(ByteString key, byte @Nullable [] record) {
     if (!hasReplacedSentinel) {
       replaceSentinels();
     }
-    entries.put(key, page);
+    entries.put(key.toByteArray(), record);
   }
 
   /** Only a tick deletes ids, and Kafka Streams commits only between ticks. */
@@ -92,34 +94,23 @@ final class JoinState {
     }
   }
 
-  /** Records that {@code event} has got a result which is certainly its own. */
-  void recordScoredEvent(JoinEntry event) {
-    String key = SCORED_KEY_PREFIX + event.origin().partition();
-    counters.put(key, Math.max(readNumber(key), event.arrivalNanos()));
+  /** Throws if keys with a stream were stored, which a join without that option would not find. */
+  void recordStreamMatching(boolean matchesStreams) {
+    boolean hasMatchedStreams = readNumber(MATCH_STREAMS_KEY) != 0;
+    if (hasMatchedStreams && !matchesStreams) {
+      throw new KafkaException(
+          "the join's state was written with --match-streams; pass that option, or a new --application-id");
+    }
+    if (matchesStreams && !hasMatchedStreams) {
+      counters.put(MATCH_STREAMS_KEY, 1L);
+    }
   }
 
-  /** Returns whether an event of the same input partition arrived later, and has been scored. */
-  boolean hasScoredLaterEvent(JoinEntry entry) {
-    return readNumber(SCORED_KEY_PREFIX + entry.origin().partition()) > entry.arrivalNanos();
-  }
-
-  /** Starts the window of {@code entry}, and returns it with its time of arrival. */
-  JoinEntry addArrival(String id, JoinEntry entry, ByteString json) {
+  /** Starts a window for the record of {@code key}, and returns its time of arrival. */
+  long addArrival(ByteString key, ByteString payload) {
     long arrivalNanos = createUniqueTime();
-    arrivals.addArrival(arrivalNanos, id, json);
-    return entry.withArrival(arrivalNanos);
-  }
-
-  void addPendingArrival(long arrivalNanos, String id) {
-    pendingArrivals.addArrival(arrivalNanos, id, ByteString.EMPTY);
-  }
-
-  byte @Nullable [] readJson(JoinEntry event) {
-    return arrivals.readJson(event.arrivalNanos());
-  }
-
-  void deleteArrival(long arrivalNanos) {
-    arrivals.deleteArrival(arrivalNanos);
+    arrivals.putArrival(arrivalNanos, key, payload);
+    return arrivalNanos;
   }
 
   ArrivalQueue getArrivals() {

@@ -1,6 +1,7 @@
 package io.ecstream.kafka.join;
 
 import io.ecstream.kafka.DeadLetters;
+import io.ecstream.kafka.join.Route.Destination;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -9,13 +10,15 @@ import org.apache.kafka.streams.AutoOffsetReset;
 import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.Topology;
 import org.apache.kafka.streams.kstream.Consumed;
+import org.apache.kafka.streams.kstream.KStream;
 import org.apache.kafka.streams.kstream.Produced;
 import org.apache.kafka.streams.kstream.Repartitioned;
 import org.apache.kafka.streams.state.StoreBuilder;
 
 /**
- * Merges the three inputs, repartitions them by id and joins them. The names determine those of the
- * internal topics.
+ * Merges the three inputs, repartitions them by id and joins them. The label of a label_id passes
+ * the repartition topic a second time, to reach the partitions of its events. The names determine
+ * those of the internal topics.
  */
 final class JoinTopology {
   private static final String REPARTITION_NAME = "by-id";
@@ -35,7 +38,7 @@ final class JoinTopology {
         .toList();
   }
 
-  static Topology createTopology(JoinOptions options, JoinServices services) {
+  static Topology createTopology(String applicationId, JoinOptions options, JoinServices services) {
     JoinOptions.Topics topics = options.topics();
     StreamsBuilder builder = new StreamsBuilder();
     Set<StoreBuilder<?>> stores = JoinState.defineStores();
@@ -48,24 +51,35 @@ final class JoinTopology {
                     .withOffsetResetPolicy(AutoOffsetReset.earliest()) // InputConsumer needs this.
                     .withTimestampExtractor((record, _) -> Math.max(0, record.timestamp())))
             .process(() -> new InputProcessor(options, services));
+    var outputs =
+        selectRecords(inputs, Destination.REPARTITION_TOPIC)
+            .repartition(
+                Repartitioned.with(Serdes.ByteArray(), Serdes.ByteArray())
+                    .withName(REPARTITION_NAME)
+                    .withNumberOfPartitions(options.partitionCount()))
+            .process(
+                () -> new JoinProcessor(options, services),
+                stores.stream().map(StoreBuilder::name).toArray(String[]::new));
+    writeRecords(outputs, Destination.OUTPUT_TOPIC, topics.output());
+    writeRecords(outputs, Destination.REPARTITION_TOPIC, getRepartitionTopic(applicationId));
     DeadLetters deadLetters = services.deadLetters();
     if (deadLetters != null) {
-      inputs
-          .filter((key, _) -> key.id() == null)
-          .selectKey((key, _) -> key.letterKey())
-          .to(deadLetters.topic(), Produced.with(Serdes.ByteArray(), Serdes.ByteArray()));
+      writeRecords(inputs, Destination.DEAD_LETTER_TOPIC, deadLetters.topic());
+      writeRecords(outputs, Destination.DEAD_LETTER_TOPIC, deadLetters.topic());
     }
-    inputs
-        .filter((key, _) -> key.id() != null)
-        .selectKey((key, _) -> key.id())
-        .repartition(
-            Repartitioned.with(Serdes.String(), Serdes.ByteArray())
-                .withName(REPARTITION_NAME)
-                .withNumberOfPartitions(options.partitionCount()))
-        .process(
-            () -> new JoinProcessor(options, services),
-            stores.stream().map(StoreBuilder::name).toArray(String[]::new))
-        .to(topics.output(), Produced.with(Serdes.ByteArray(), Serdes.ByteArray()));
     return builder.build();
+  }
+
+  private static void writeRecords(
+      KStream<Route, byte[]> records, Destination destination, String topic) {
+    selectRecords(records, destination)
+        .to(topic, Produced.with(Serdes.ByteArray(), Serdes.ByteArray()));
+  }
+
+  private static KStream<byte[], byte[]> selectRecords(
+      KStream<Route, byte[]> records, Destination destination) {
+    return records
+        .filter((route, _) -> route.destination() == destination)
+        .selectKey((route, _) -> route.key());
   }
 }

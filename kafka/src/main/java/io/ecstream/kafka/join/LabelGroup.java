@@ -1,46 +1,95 @@
 package io.ecstream.kafka.join;
 
-import io.ecstream.kafka.join.JoinEntry.Kind;
-import java.util.List;
-import java.util.stream.Stream;
+import com.google.common.io.ByteArrayDataOutput;
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The events that a label applies to, and that label with its repeats and corrections.
- *
- * <p>In the order of the timestamps, a label applies to the events of its stream that precede it
- * and have no earlier label. If there are none, it repeats the preceding label. The first label of
- * a stream then applies to the next event instead. A settled label applies to no further event.
- *
- * <p>A backlog can hold records that a running join would have expired. So an event is superseded
- * by one that follows it after the reuse delay, and a label waits for no event beyond that delay.
- *
- * @param supersededEvents precede the label, but belong to an earlier use of the id
- * @param labels in the order of their timestamps; only the first can be settled
+ * The stored state of one label_id: at most one label, and the members that wait for it. Each
+ * member is an arrival, and refers to the previous one, so a new member rewrites no list.
  */
-record LabelGroup(
-    List<JoinEntry> events, List<JoinEntry> supersededEvents, List<JoinEntry> labels) {
-  boolean isSettled() {
-    return labels.getFirst().kind() == Kind.SETTLED_LABEL;
-  }
-
-  boolean containsArrivalUpTo(long lastNanos) {
-    return Stream.concat(events.stream(), labels.stream())
-        .anyMatch(entry -> entry.arrivalNanos() <= lastNanos);
-  }
-
-  boolean lacksEvents() {
-    return events.isEmpty() && !isSettled();
+final class LabelGroup {
+  /** The ordinals are stored. The status only increases. */
+  enum Status {
+    WITHOUT_LABEL,
+    /** The label is in its window, and no member has arrived. */
+    UNMATCHED_LABEL,
+    /** The label is in its window, and each member has got it. */
+    MATCHED_LABEL,
+    /** Another label has contradicted it, so it applies to no further member. */
+    CONFLICTING_LABEL,
+    /** The label only detects repeats and conflicts. */
+    SECOND_WINDOW
   }
 
   /**
-   * Returns whether a label may belong to only some of the events: it names none of their several
-   * streams, or the labels differ, so that each event may have its own.
+   * An event that waits for the group's label.
+   *
+   * @param legacyArrivalNanos 0 for an event that has an {@link EventSlot}; for one that an earlier
+   *     release stored beside others of its id, the arrival that has its JSON
    */
-  boolean isAmbiguous(boolean idsSpanStreams) {
-    boolean hasUnknownStream =
-        labels.getLast().stream() == null
-            && events.stream().map(JoinEntry::stream).distinct().count() > 1;
-    return (hasUnknownStream && !idsSpanStreams)
-        || (events.size() > 1 && labels.stream().map(JoinEntry::value).distinct().count() > 1);
+  record Member(String eventId, String stream, long eventHash, long legacyArrivalNanos) {
+    /** Returns the payload of the member's arrival, which starts with {@code previousNanos}. */
+    ByteString toPayload(long previousNanos) {
+      ByteArrayDataOutput output = RecordCodec.startRecord();
+      output.writeLong(previousNanos);
+      RecordCodec.writeText(output, eventId);
+      RecordCodec.writeText(output, stream);
+      output.writeLong(eventHash);
+      output.writeLong(legacyArrivalNanos);
+      return ByteString.copyFrom(output.toByteArray());
+    }
+
+    static Member readFields(ByteBuffer input) {
+      return new Member(
+          RecordCodec.readText(input),
+          RecordCodec.readText(input),
+          input.getLong(),
+          input.getLong());
+    }
+  }
+
+  /** The key in the store, which is not part of the stored value. */
+  final ByteString key;
+
+  Status status = Status.WITHOUT_LABEL;
+
+  /** The arrival of the newest waiting member, or 0. */
+  long lastMemberNanos;
+
+  int memberCount;
+
+  /** The start of the label's current window, and the key of its arrival. */
+  long labelNanos;
+
+  /** Without the content of its source record. */
+  @Nullable JoinInput label;
+
+  LabelGroup(ByteString key) {
+    this.key = key;
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  byte[] toBytes() {
+    ByteArrayDataOutput output = RecordCodec.startRecord();
+    output.writeByte(status.ordinal());
+    output.writeLong(lastMemberNanos);
+    output.writeInt(memberCount);
+    output.writeLong(labelNanos);
+    RecordCodec.writeBytes(output, label == null ? null : ByteString.copyFrom(label.toBytes()));
+    return output.toByteArray();
+  }
+
+  static LabelGroup parseBytes(ByteString key, byte[] bytes) {
+    ByteBuffer input = RecordCodec.openRecord(bytes);
+    LabelGroup group = new LabelGroup(key);
+    group.status = Status.values()[input.get()];
+    group.lastMemberNanos = input.getLong();
+    group.memberCount = input.getInt();
+    group.labelNanos = input.getLong();
+    ByteString label = RecordCodec.readBytes(input);
+    group.label = label == null ? null : JoinInput.parseBytes(label.toByteArray());
+    return group;
   }
 }

@@ -11,6 +11,7 @@ import io.ecstream.kafka.JobTracker;
 import io.ecstream.kafka.KafkaClients;
 import io.ecstream.kafka.LossReporter;
 import io.ecstream.kafka.Progress;
+import io.ecstream.kafka.TransactionOutcomes;
 import io.ecstream.kafka.WrittenTopics;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -112,22 +113,25 @@ public final class LabelJoin {
         DeadLetters.openTopic(
             admin, deadLetterTopic, topics, JoinSettings.getMaxRecordBytes(config));
     boolean isFirstStart = new StartCheck(kafka, admin, applicationId, options).checkTopics();
-    GroupInputs inputs =
+    GroupInputsTopic inputsTopic =
         new GroupInputsTopic(
-                kafka, admin, applicationId, options.skipsDeletedRecords(), listener::onSkip)
-            .loadInputs(
-                options.topics().listInputs(),
-                isFirstStart,
-                config.getInt(StreamsConfig.REPLICATION_FACTOR_CONFIG).shortValue());
+            kafka, admin, applicationId, options.skipsDeletedRecords(), listener::onSkip);
+    GroupInputs inputs =
+        inputsTopic.loadInputs(
+            options.topics().listInputs(),
+            isFirstStart,
+            config.getInt(StreamsConfig.REPLICATION_FACTOR_CONFIG).shortValue());
     loadedInputs = inputs;
     List<String> writtenNames = new ArrayList<>(JoinTopology.listInternalTopics(applicationId));
     writtenNames.add(options.topics().output());
     if (deadLetterTopic != null) {
       writtenNames.add(deadLetterTopic);
     }
-    WrittenTopics writtenTopics =
-        new WrittenTopics(admin, writtenNames, kafka.getMarkerTimeout(), listener::onSkip);
-    JoinClients clients = createClients(admin, writtenTopics, inputs, jobs, options, listener);
+    WrittenTopics writtenTopics = new WrittenTopics(admin, writtenNames, listener::onSkip);
+    var outcomes =
+        new TransactionOutcomes(inputsTopic, options.skipsDeletedRecords(), listener::onSkip);
+    JoinClients clients =
+        createClients(admin, writtenTopics, outcomes, inputs, jobs, options, listener);
     // By default RocksDB extracts its library to a temporary file, which each kill leaves behind.
     NativeLibraryLoader.getInstance()
         .loadLibrary(Files.createDirectories(stateDirectory).toString());
@@ -136,7 +140,6 @@ public final class LabelJoin {
         new JoinServices(
             jobs::getFormat,
             JoinSettings.getMaxRecordBytes(config),
-            IdEntries.MAX_ENTRY_COUNT,
             barriers::requestBarrier,
             counters,
             listener::onSkip,
@@ -144,11 +147,13 @@ public final class LabelJoin {
             deadLetters,
             System::nanoTime);
     KafkaStreams streams =
-        new KafkaStreams(JoinTopology.createTopology(options, services), config, clients);
+        new KafkaStreams(
+            JoinTopology.createTopology(applicationId, options, services), config, clients);
     var abandoned =
         new AbandonedTransactions(
             admin,
             writtenTopics,
+            outcomes,
             applicationId,
             config.getProducerConfigs(applicationId + "-repair"));
     runStreams(streams, clients, barriers, abandoned, listener);
@@ -157,6 +162,7 @@ public final class LabelJoin {
   private JoinClients createClients(
       Admin admin,
       WrittenTopics writtenTopics,
+      TransactionOutcomes outcomes,
       GroupInputs inputs,
       JobTracker jobs,
       JoinOptions options,
@@ -177,6 +183,7 @@ public final class LabelJoin {
         kafka,
         admin,
         writtenTopics,
+        outcomes,
         ConcurrentHashMultiset.create(),
         partitions ->
             hasPolledFirstPartition.compareAndSet(false, partitions.contains(firstPartition)),
@@ -242,7 +249,7 @@ public final class LabelJoin {
    * The stores of release 0.3.0 have no {@link TombstoneCheck}, so they are restored from Kafka.
    */
   private void discardUncheckedState(KafkaStreams streams) throws IOException {
-    Path versionFile = stateDirectory.resolve(applicationId + ".format-" + JoinEntry.FORMAT);
+    Path versionFile = stateDirectory.resolve(applicationId + ".format-2");
     if (Files.notExists(versionFile)) {
       streams.cleanUp();
       Files.createFile(versionFile);

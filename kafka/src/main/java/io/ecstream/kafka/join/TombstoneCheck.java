@@ -80,7 +80,7 @@ final class TombstoneCheck<K> {
     sentinelKeys.forEach(key -> store.put(key, null));
     sentinelKeys.clear();
     sentinelKeys.add(createKey.apply(uniqueNumber));
-    store.put(sentinelKeys.getFirst(), new byte[] {JoinEntry.FORMAT});
+    store.put(sentinelKeys.getFirst(), new byte[] {RecordCodec.FORMAT});
   }
 
   private static byte[] createEntryKey(long number) {

@@ -167,7 +167,7 @@ class RecordFormatTest {
     JoinJson json = new JoinJson(job, new EventFormat(new FieldNames(List.of(job)), false, false));
     byte[] event = "{\"event_id\":4,\"Label\":null,\"x\":1,\"y\":2}".getBytes(UTF_8);
 
-    double label = json.decodeLabel("{\"event_id\":4,\"label\":2}".getBytes(UTF_8)).label();
+    double label = json.decodeLabel("{\"event_id\":4,\"label\":2}".getBytes(UTF_8), null).label();
 
     assertThat(label).isEqualTo(1);
     assertThat(

@@ -1,8 +1,5 @@
 package io.ecstream.kafka.join;
 
-import static io.ecstream.kafka.join.JoinCounter.CONFLICTING_LABELS;
-import static io.ecstream.kafka.join.JoinCounter.DUPLICATE_LABELS;
-import static io.ecstream.kafka.join.JoinCounter.EVICTED_RECORDS;
 import static io.ecstream.kafka.join.JoinCounter.EXPIRED_EVENTS;
 import static io.ecstream.kafka.join.JoinCounter.EXPIRED_LABELS;
 import static io.ecstream.kafka.join.JoinCounter.KEPT_EVENTS;
@@ -14,10 +11,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ecstream.kafka.format.EventFormat;
 import java.time.Duration;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 
@@ -37,7 +32,7 @@ class JoinTopologyTest extends TopologyFixture {
       }
       assertThat(readOutput()).containsExactly(formatOutput("a", order, 7, 1, 0.25));
     }
-    advanceClock(WINDOW_SECONDS + 1);
+    advanceClock(2 * WINDOW_SECONDS + 2);
 
     assertThat(readNonzeroCounters()).isEqualTo(Map.of(KEPT_EVENTS, 6L, LABELLED_EVENTS, 6L));
     assertStoresAreEmpty();
@@ -57,36 +52,6 @@ class JoinTopologyTest extends TopologyFixture {
     assertThat(readOutput())
         .containsExactly(
             "a {'parcel':17,'x':NaN,'n':{'late':[0.10000000000000000001]},'sample_weight':2,'late':0,'served_prediction':0.25}");
-  }
-
-  @Test
-  void labelsEachEventOfAnIdOnceWithItsOwnPrediction() {
-    startJoin(1, false);
-    sendEvent("a", "p", 1);
-    sendEvent("b", "p", 2);
-    sendEvent("a", "p", 3);
-    sendResult("b", "p", 0.2);
-    sendResult("a", "p", 0.1);
-    sendResult("a", "p", 0.3);
-
-    sendRecord("labels", null, "{'parcel':'p','depot':'b','late':0}");
-    assertThat(readOutput()).containsExactly(formatOutput("b", "p", 2, 0, 0.2));
-    sendLabel("p", 1);
-    sendLabel("p", 1);
-    assertThat(readOutput())
-        .containsExactly(formatOutput("a", "p", 1, 1, 0.1), formatOutput("a", "p", 3, 1, 0.3));
-    sendLabel("p", 0);
-    assertThat(readNonzeroCounters())
-        .isEqualTo(
-            Map.of(
-                KEPT_EVENTS,
-                3L,
-                LABELLED_EVENTS,
-                3L,
-                DUPLICATE_LABELS,
-                1L,
-                CONFLICTING_LABELS,
-                1L));
   }
 
   @Test
@@ -155,25 +120,6 @@ class JoinTopologyTest extends TopologyFixture {
   }
 
   @Test
-  void evictsTheOldestEntryOfAFullId() {
-    maxEntryCount = EntryPages.PAGE_ENTRY_COUNT;
-    startJoin(1, false);
-    for (int index = 0; index <= maxEntryCount; index++) {
-      sendEvent("a", "p", index);
-    }
-    advanceClock(2 * WINDOW_SECONDS + 2);
-
-    assertThat(readNonzeroCounters())
-        .containsEntry(EVICTED_RECORDS, 2L)
-        .containsEntry(UNSCORED_EVENTS, maxEntryCount - 1L);
-    // A later event's result shows that the missing ones will not arrive.
-    sendScoredEvent("a", "later", 1);
-    sendLabel("later", 1);
-    advanceClock(2 * WINDOW_SECONDS + 2);
-    assertStoresAreEmpty();
-  }
-
-  @Test
   void failsOnAnInvalidLabel() {
     startJoin(1, false);
 
@@ -219,10 +165,7 @@ class JoinTopologyTest extends TopologyFixture {
     sendRecord("events", "a", "x".repeat(MAX_RECORD_BYTES));
     sendEvent("a", "p", 1);
 
-    assertThat(
-            driver
-                .createOutputTopic("invalid", new StringDeserializer(), new StringDeserializer())
-                .readRecordsToList())
+    assertThat(readDeadLetters())
         .extracting(
             letter ->
                 "%s %s %b"
@@ -275,23 +218,5 @@ class JoinTopologyTest extends TopologyFixture {
     sendLabel("p", 1);
 
     assertThat(readOutput()).containsExactly(formatOutput("a", "p", 1, 1, 0.1));
-  }
-
-  @Test
-  void readsRepartitionedRecordsOfFormat1() {
-    startJoin(1, false);
-    // An unscored event of the stream "a" with the JSON {}, its result 0.5, and the label 1.
-    for (String record :
-        List.of(
-            "0100 0000000000000000 7ff8000000000000 00000001 61 7b7d",
-            "0101 0000000000000000 3fe0000000000000 00000001 61",
-            "0104 0000000000000000 3ff0000000000000 ffffffff")) {
-      sendToRepartitionTopic("p", HexFormat.of().parseHex(record.replace(" ", "")));
-    }
-
-    assertThat(readOutput()).containsExactly("a {'late':1,'served_prediction':0.5}");
-    assertThatThrownBy(() -> sendToRepartitionTopic("p", new byte[] {4}))
-        .rootCause()
-        .hasMessageContaining("has format 4");
   }
 }

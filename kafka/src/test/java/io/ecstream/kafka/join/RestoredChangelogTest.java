@@ -1,9 +1,9 @@
 package io.ecstream.kafka.join;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import io.ecstream.testing.ExpectedFailure;
 import java.time.Duration;
 import org.apache.kafka.streams.errors.TaskCorruptedException;
 import org.apache.kafka.streams.processor.TaskId;
@@ -22,25 +22,26 @@ class RestoredChangelogTest extends TopologyFixture {
     long backupSentinelKey = sendEventsAroundBackup(Duration.ofMillis(250));
     applySentinelReplacement(backupSentinelKey);
 
-    assertStoreIsDiscarded();
+    assertThatThrownBy(this::checkStore).isInstanceOf(TaskCorruptedException.class);
   }
 
+  /** A limit: the store has the sentinel of the backup, which the other process deletes. */
   @Test
-  @ExpectedFailure("the store has the sentinel of the backup, which the other process deletes")
-  void discardsAStoreWithLessThanOneLostTick() {
+  void cannotDetectLessThanOneLostTick() {
     long backupSentinelKey = sendEventsAroundBackup(Duration.ZERO);
     applySentinelReplacement(backupSentinelKey);
 
-    assertStoreIsDiscarded();
+    assertThatCode(this::checkStore).doesNotThrowAnyException();
   }
 
+  /** A limit: the other process's last sentinel precedes the store's offset. */
   @Test
-  @ExpectedFailure("the other process's last sentinel precedes the store's offset")
-  void discardsAStoreWhoseOffsetIsWithinTheLastTickOfTheChangelog() {
+  void cannotDetectAStoreWhoseOffsetIsWithinTheLastTickOfTheChangelog() {
     sendEventsAroundBackup(Duration.ofMillis(250));
-    new ArrivalQueue(getStore()).addArrival(Long.MAX_VALUE, "other", ByteString.EMPTY);
+    new ArrivalQueue(getStore())
+        .putArrival(Long.MAX_VALUE, ByteString.copyFromUtf8("other"), ByteString.EMPTY);
 
-    assertStoreIsDiscarded();
+    assertThatCode(this::checkStore).doesNotThrowAnyException();
   }
 
   /** Returns the key of the backup's sentinel. The lost event follows after {@code delay}. */
@@ -58,12 +59,11 @@ class RestoredChangelogTest extends TopologyFixture {
 
   private void applySentinelReplacement(long previousKey) {
     getStore().put(previousKey, null);
-    getStore().put(OTHER_SENTINEL_KEY, new byte[] {JoinEntry.FORMAT});
+    getStore().put(OTHER_SENTINEL_KEY, new byte[] {RecordCodec.FORMAT});
   }
 
-  private void assertStoreIsDiscarded() {
-    TombstoneCheck<Long> check = TombstoneCheck.inspectArrivals(getStore(), new TaskId(1, 0));
-    assertThatThrownBy(check::requireCompleteStore).isInstanceOf(TaskCorruptedException.class);
+  private void checkStore() {
+    TombstoneCheck.inspectArrivals(getStore(), new TaskId(1, 0)).requireCompleteStore();
   }
 
   private KeyValueStore<Long, byte[]> getStore() {

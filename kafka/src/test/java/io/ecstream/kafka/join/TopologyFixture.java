@@ -2,6 +2,8 @@ package io.ecstream.kafka.join;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Maps;
 import io.ecstream.config.fields.FieldNames;
 import io.ecstream.kafka.DeadLetters;
 import io.ecstream.kafka.format.EventFormat;
@@ -18,8 +20,10 @@ import java.util.Queue;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.streams.KeyValue;
 import org.apache.kafka.streams.StreamsConfig;
 import org.apache.kafka.streams.TopologyTestDriver;
+import org.apache.kafka.streams.test.TestRecord;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,7 +47,7 @@ abstract class TopologyFixture {
   @TempDir private Path directory;
   TopologyTestDriver driver;
   boolean idsSpanStreams;
-  int maxEntryCount = IdEntries.MAX_ENTRY_COUNT;
+  boolean matchesStreams;
   EventFormat format = createFormat(JOB);
 
   /** The simulated duration of each step of a tick. */
@@ -58,12 +62,18 @@ abstract class TopologyFixture {
   }
 
   void startJoin(double keptShare, boolean skipsInvalidRecords) {
+    openDriver(keptShare, skipsInvalidRecords);
+    advanceClock(1);
+  }
+
+  private void openDriver(double keptShare, boolean skipsInvalidRecords) {
     JoinOptions options =
         new JoinOptions(
             new JoinOptions.Topics("events", "results", "labels", "output"),
             Duration.ofSeconds(WINDOW_SECONDS),
             keptShare,
             1,
+            matchesStreams,
             idsSpanStreams,
             skipsInvalidRecords,
             false);
@@ -74,24 +84,29 @@ abstract class TopologyFixture {
         new JoinServices(
             () -> format,
             MAX_RECORD_BYTES,
-            maxEntryCount,
             requestedBarriers::add,
             counters,
             skippedRecords::add,
             skippedRecords::add,
             new DeadLetters("invalid", MAX_RECORD_BYTES),
             () -> nowNanos += stepNanos);
-    driver = new TopologyTestDriver(JoinTopology.createTopology(options, services), settings);
-    advanceClock(1);
+    driver =
+        new TopologyTestDriver(JoinTopology.createTopology("join", options, services), settings);
   }
 
   static EventFormat createFormat(JobDescription... jobs) {
     return new EventFormat(new FieldNames(List.of(jobs)), false, false);
   }
 
-  /** Advances only the timestamps of the following records, as in a backlog. */
-  void advanceTimestamp(int seconds) {
-    timestampMillis += seconds * 1000L;
+  /** Continues with the stores' content, and the current options. */
+  void restartJoin() {
+    Map<String, List<KeyValue<Object, Object>>> contents =
+        Maps.toMap(List.of("entries", "arrivals", "counters"), this::readStore);
+    driver.close();
+    requestedBarriers.clear();
+    openDriver(1, false);
+    advanceClock(WINDOW_SECONDS / 2); // The new clock starts at 0, and must pass the stored times.
+    contents.forEach((name, pairs) -> driver.getKeyValueStore(name).putAll(pairs));
   }
 
   void sendEvent(String stream, String id, int x) {
@@ -108,6 +123,22 @@ abstract class TopologyFixture {
 
   void sendLabel(String id, int label) {
     sendRecord("labels", null, "{'parcel':'%s','late':%d}".formatted(id, label));
+  }
+
+  /** Sends an event that has {@code labelId}, and its result with the prediction {@code x / 10}. */
+  void sendScan(String stream, String id, String labelId, int x) {
+    sendRecord(
+        "events", stream, "{'parcel':'%s','label_id':'%s','x':%d}".formatted(id, labelId, x));
+    sendResult(stream, id, x / 10.0);
+  }
+
+  void sendGroupLabel(String labelId, int label) {
+    sendRecord("labels", null, "{'label_id':'%s','late':%d}".formatted(labelId, label));
+  }
+
+  static String formatScanOutput(String stream, String id, String labelId, int x, int label) {
+    return formatOutput(stream, id, x, label, x / 10.0)
+        .replace(",'x'", ",'label_id':'%s','x'".formatted(labelId));
   }
 
   void sendRecord(String topic, @Nullable String key, String value) {
@@ -169,6 +200,12 @@ abstract class TopologyFixture {
         .toList();
   }
 
+  List<TestRecord<String, String>> readDeadLetters() {
+    return driver
+        .createOutputTopic("invalid", new StringDeserializer(), new StringDeserializer())
+        .readRecordsToList();
+  }
+
   void advanceClock(int seconds) {
     for (int second = 0; second < seconds; second++) {
       driver.advanceWallClockTime(Duration.ofMillis(750));
@@ -185,16 +222,14 @@ abstract class TopologyFixture {
 
   void assertStoresAreEmpty() {
     passBarrier();
-    assertThat(countKeys("entries")).as("the sentinel").isOne();
-    assertThat(countKeys("arrivals")).as("the sentinel").isOne();
-    assertThat(countKeys("pending")).isZero();
+    assertThat(readStore("entries")).as("the sentinel").hasSize(1);
+    assertThat(readStore("arrivals")).as("the sentinel").hasSize(1);
+    assertThat(readStore("pending")).isEmpty();
   }
 
-  private int countKeys(String store) {
-    List<Object> keys = new ArrayList<>();
-    try (var records = driver.getKeyValueStore(store).all()) {
-      records.forEachRemaining(pair -> keys.add(pair.key));
+  private List<KeyValue<Object, Object>> readStore(String name) {
+    try (var records = driver.getKeyValueStore(name).all()) {
+      return ImmutableList.copyOf(records);
     }
-    return keys.size();
   }
 }

@@ -1,0 +1,74 @@
+# The join requires unique ids
+
+## Problem
+
+Release 0.4.0 allowed an id to be reused, and guessed from timestamps and partitions which label and which result belonged to which event.
+Seven pairs of histories had the same records and different correct outputs ([list](bug-join-indistinguishable-inputs.md)), so no rule could be right.
+The guesses also had to see all earlier records first. So nothing was written during a backlog, and one id could hold 200,000 entries in pages.
+
+## Rule
+
+Within two windows, an `event_id` names one event, one result and one label. An id's state is one record with three fields that are each set once,
+so the order of arrival cannot matter, and the last of the three writes the event. Only expiry waits for the barrier.
+
+| Question | Decision | Rejected |
+| --- | --- | --- |
+| A different event or label under a used id | An invalid record. The event that still waits is dropped | Keeping the first lets the order of arrival choose. In a backlog, the earlier event would get the later one's label |
+| A second, different result | Ignored and counted | Treating it as a conflict: an identical repeat of an event is scored again, by a later model, and so are the events after a restore |
+| A record of another stream, without `--match-streams` | A conflict, also for a label or a result | Ignoring a label's stream writes a wrong label before the other stream's event shows the conflict |
+| `--match-streams` on existing state | Allowed: a lookup falls back to the key without a stream. Removing it is refused | Fixing it at the first start. The option is the remedy of a conflict, and a new application id repeats labelled events |
+| `event_id` and `label_id` | Separate names, and a label has one of them | `label_id` defaulting to `event_id`: integer ids of scans and parcels collide, and `--share` would drop the labels of kept scans. Preferring one field of a label that has both loses the other's events silently |
+| `--share` with `label_id` | Samples event ids, and keeps every label of a group | Sampling label ids: a result has no `label_id`, so all results would be kept |
+
+## Repeated scans
+
+A result has only the `event_id`, so events and results must meet in that id's partition, and a group's label is in another.
+
+| Option | Outcome |
+| --- | --- |
+| A second repartition topic and processor, to which the scored event moves | Not built. The JSON is stored twice, a second set of stores needs its own barrier and sentinels, and a conflict that arrives after the move cannot stop the write |
+| **The event stays. A small member record goes to the group, which sends its label back through the same repartition topic** | Chosen. One code path writes every event. The barrier waits for the inputs and then for the repartition topic, so it also follows the returned labels |
+
+The returned label carries the hash of its event. Otherwise the label of a rejected event could reach a later event of the same id.
+The members form a linked list in the arrival store, so adding one writes two small records. One transaction sends a label to all members, which bounds a group at 100,000.
+
+The test with random arrival orders showed one order that matters: a group's label that has reached an event stays, although a contradicting one arrives before the event's result.
+Withdrawing it needs the list of all members for two windows, and still loses the race against a result that is a little earlier. It is documented instead.
+
+## Migration
+
+A window of state can take terabytes, so an id is converted when a record, its expiry or the old queue of pending labels names it. Unread repartition records of the old format
+are first appended to the old entries, because their ids may legally repeat.
+
+| Stored for an id | Becomes |
+| --- | --- |
+| One waiting event | Its slot, with the prediction and the remaining window. Its label may name the id in either field |
+| Events with their waiting labels | Written, by the old rule of timestamps |
+| Several events without a label | A group without predictions |
+| Waiting records of several streams | A slot per stream with `--match-streams`, one group with `--ids-span-streams`, and else a refusal. The stored state does not show which the producers meant |
+
+The conversion of one id is one transaction. An id near the old limit of 200,000 entries can need a higher `transaction.timeout.ms`.
+
+## Checks
+
+All runs had separate processes, one broker and 4 cores of a busy machine.
+
+| Run | Outcome |
+| --- | --- |
+| Release 0.4.0 stored 26,900 events, 20,000 of them under one id, and was killed with 17,769 unread offsets of its repartition topic. One new process continued with its stores, and a second from the changelogs. The first was then killed | 65,900 of 65,900 events written once, with their labels. Each had its prediction, except the 20,900 of repeated ids. Release 0.4.0 then refused the state |
+| Two processes, `--match-streams`, a window of 15 s, a backlog of 80,000 events and 36,000 live ones. The records were shuffled, 60% had a `label_id`, and 10% were repeated. Four kills and a pause of 14 s | The 104,564 events with a label were written once, and the others expired |
+| One label for 100,000 waiting scans | All written after 4 s, without a fencing |
+
+A backlog of 200,000 events with 40 features, each with its result and label, on 2 threads; the versions alternated, and the times include the start:
+
+| | 0.4.0 | Now |
+| --- | --- | --- |
+| CPU seconds | 90, 84, 92 | 73, 68, 75 |
+| Seconds | 45, 40, 50 | 38, 32, 39 |
+
+The disk space per waiting event was not measured again. Its JSON is stored as before, and its result no longer has an entry of its own.
+
+## What remains
+
+The join cannot detect the reuse of an id whose earlier event it never read: the records L, R, E are also those of a label that overtook its event.
+Writing at once extends this to an event that it has not read yet. The join then stops at that event, but the wrong one is written.
