@@ -45,6 +45,7 @@ final class JoinCommand implements Callable<Integer> {
   @Mixin private RecordOptions recordOptions;
   @Mixin private ThreadOption threadOption;
   @Mixin private MonitoringOption monitoringOption;
+  @Mixin private UncleanElectionOption electionOption;
 
   @Option(
       names = "--events-topic",
@@ -135,7 +136,8 @@ final class JoinCommand implements Callable<Integer> {
             matchesStreams,
             idsSpanStreams,
             recordOptions.skipsInvalidRecords(),
-            recordOptions.skipsDeleted);
+            recordOptions.skipsDeleted,
+            electionOption.allowsUncleanElection);
     LabelJoin join =
         new LabelJoin(
             kafkaOptions.createClients(),

@@ -171,6 +171,14 @@ abstract class JoinInputCases extends JoinFixture {
     joinEvent(1, 1);
   }
 
+  @Test
+  void refusesATopicThatAnUncleanElectionCanTruncate() throws Exception {
+    setTopicConfig(labelsTopic, Map.of("unclean.leader.election.enable", "true"));
+
+    assertJoinFails("'" + labelsTopic + "' has unclean", "--allow-unclean-election");
+    joinEvent(1, 1, "--allow-unclean-election");
+  }
+
   private void updateColumns(String line) throws Exception {
     Path file =
         Files.writeString(

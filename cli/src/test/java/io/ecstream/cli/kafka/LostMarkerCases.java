@@ -19,7 +19,6 @@ import io.ecstream.client.Result;
 import io.ecstream.kafka.KafkaClients;
 import io.ecstream.kafka.MarkerCheckingProducer;
 import io.ecstream.kafka.format.ResultJson;
-import io.ecstream.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

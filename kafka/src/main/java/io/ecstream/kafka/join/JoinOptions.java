@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     share a label
  * @param skipsInvalidRecords report an invalid record and continue, instead of failing
  * @param skipsDeletedRecords likewise for records that Kafka deleted before they were read
+ * @param allowsUncleanElection accept topics that an unclean leader election can truncate
  */
 public record JoinOptions(
     Topics topics,
@@ -25,7 +26,8 @@ public record JoinOptions(
     boolean matchesStreams,
     boolean idsSpanStreams,
     boolean skipsInvalidRecords,
-    boolean skipsDeletedRecords) {
+    boolean skipsDeletedRecords,
+    boolean allowsUncleanElection) {
   /** The names of the three inputs and of the output. */
   public record Topics(String events, String results, String labels, String output) {
     public Topics {

@@ -12,6 +12,7 @@ import io.ecstream.kafka.KafkaClients;
 import io.ecstream.kafka.LossReporter;
 import io.ecstream.kafka.Progress;
 import io.ecstream.kafka.TransactionOutcomes;
+import io.ecstream.kafka.UncleanElectionCheck;
 import io.ecstream.kafka.WrittenTopics;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -109,6 +110,12 @@ public final class LabelJoin {
         JoinSettings.createConfig(kafka, applicationId, stateDirectory, threadCount, replicaCount);
     List<String> topics = new ArrayList<>(options.topics().listInputs());
     topics.add(options.topics().output());
+    if (!options.allowsUncleanElection()) {
+      for (String topic : topics) {
+        KafkaClients.describeTopic(admin, topic); // Names a topic that does not exist.
+      }
+      UncleanElectionCheck.checkTopics(admin, topics);
+    }
     DeadLetters deadLetters =
         DeadLetters.openTopic(
             admin, deadLetterTopic, topics, JoinSettings.getMaxRecordBytes(config));

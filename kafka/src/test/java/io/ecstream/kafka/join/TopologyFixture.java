@@ -76,6 +76,7 @@ abstract class TopologyFixture {
             matchesStreams,
             idsSpanStreams,
             skipsInvalidRecords,
+            false,
             false);
     Properties settings = new Properties();
     settings.setProperty(StreamsConfig.STATE_DIR_CONFIG, directory.toString());
