@@ -11,5 +11,8 @@
 
 The alert fires in the last 30 days, or the last quarter of a shorter validity period. A fixed 30 days would fire always for certificates of one day.
 
+Following the manual's renewal of the authority on a running cluster failed at first. With both authorities in `ca.pem`, Java clients trusted only the second, because they have the same subject and gRPC keeps one per subject.
+The client now builds its own trust store. Nodes and the Python client trusted both.
+
 BouncyCastle converts a PKCS#1 or SEC1 key. It loads only for such a key, so a processor with a PKCS#8 key starts without it.
 The Java client library does not depend on it, and names the `openssl` command instead.

@@ -11,6 +11,8 @@ import io.ecstream.client.Event;
 import io.ecstream.client.Producer;
 import io.ecstream.client.Subscriber;
 import io.ecstream.client.TlsFiles;
+import io.ecstream.config.ClusterConfigFile;
+import io.ecstream.config.certificates.CertificateGenerator;
 import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.launcher.ClusterSpec;
 import io.ecstream.launcher.CodeParameters;
@@ -94,6 +96,22 @@ class ClientTlsTest {
       assertThatThrownBy(() -> Producer.open(clientConfig.withTls(files), "empty").close())
           .isInstanceOf(ClientException.class)
           .hasMessageContaining(emptyFile + " is not a certificate: the file is empty");
+    }
+  }
+
+  @Test
+  void trustsAnAuthorityBesideItsSuccessorOfTheSameSubject(@TempDir Path directory)
+      throws IOException, InterruptedException {
+    Path configFile =
+        Files.copy(cluster.getCluster().getConfigFile(), directory.resolve("cluster.yaml"));
+    CertificateGenerator.writeCertificates(ClusterConfigFile.read(configFile));
+    TlsFiles own = Objects.requireNonNull(clientConfig.tls());
+    Path file = directory.resolve("tls/ca.pem");
+    Files.writeString(file, Files.readString(own.caCertificate()) + Files.readString(file));
+    TlsFiles files = new TlsFiles(file, own.certificate(), own.privateKey());
+
+    try (AdminClient admin = new AdminClient(clientConfig.withTls(files))) {
+      assertThat(admin.listSubscriptions().getSubscriptionsList()).hasSize(1);
     }
   }
 

@@ -1,9 +1,9 @@
 package io.ecstream.client;
 
+import com.google.protobuf.ByteString;
 import io.grpc.ChannelCredentials;
 import io.grpc.InsecureChannelCredentials;
-import io.grpc.TlsChannelCredentials;
-import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,12 +15,17 @@ final class ClientCredentials {
 
   private final @Nullable TlsFiles files;
   private volatile ChannelCredentials current;
+
+  /** Read before the files were parsed, so that a change in between causes a reload. */
+  private List<ByteString> contents;
+
   private long nextReloadMillis;
   private boolean isFailing;
 
   /** {@code files} is null for plaintext. */
   ClientCredentials(@Nullable TlsFiles files) {
     this.files = files;
+    contents = files == null ? List.of() : files.readContents();
     current = files == null ? InsecureChannelCredentials.create() : files.loadCredentials();
   }
 
@@ -36,9 +41,10 @@ final class ClientCredentials {
     }
     nextReloadMillis = nowMillis + RELOAD_INTERVAL_MILLIS;
     try {
-      ChannelCredentials loaded = files.loadCredentials();
-      if (!Arrays.deepEquals(listContents(loaded), listContents(current))) {
-        current = loaded;
+      List<ByteString> newContents = files.readContents();
+      if (!newContents.equals(contents)) {
+        current = files.loadCredentials();
+        contents = newContents;
       }
       isFailing = false;
     } catch (ClientException e) {
@@ -47,10 +53,5 @@ final class ClientCredentials {
       }
       isFailing = true;
     }
-  }
-
-  private static byte[][] listContents(ChannelCredentials credentials) {
-    TlsChannelCredentials tls = (TlsChannelCredentials) credentials;
-    return new byte[][] {tls.getRootCertificates(), tls.getCertificateChain(), tls.getPrivateKey()};
   }
 }

@@ -1,5 +1,6 @@
 package io.ecstream.client;
 
+import com.google.protobuf.ByteString;
 import io.ecstream.protocol.CertificateValidity;
 import io.grpc.ChannelCredentials;
 import io.grpc.TlsChannelCredentials;
@@ -9,12 +10,17 @@ import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import javax.net.ssl.TrustManager;
+import javax.net.ssl.TrustManagerFactory;
 
 /**
  * The PEM files of a client for mutual TLS. A client reads them again while it cannot connect to a
@@ -28,20 +34,51 @@ public record TlsFiles(Path caCertificate, Path certificate, Path privateKey) {
   /** Reads the files, for a plain gRPC channel. */
   public ChannelCredentials loadCredentials() {
     try {
-      checkValidityPeriod(caCertificate, Integer.MAX_VALUE);
+      List<X509Certificate> authorities = readValidCertificates(caCertificate, Integer.MAX_VALUE);
       // The further certificates of a chain are issuers, not alternatives.
-      checkValidityPeriod(certificate, 1);
+      readValidCertificates(certificate, 1);
       TlsChannelCredentials credentials =
           (TlsChannelCredentials)
               TlsChannelCredentials.newBuilder()
-                  .trustManager(caCertificate.toFile())
+                  .trustManager(createTrustManagers(authorities))
                   .keyManager(certificate.toFile(), privateKey.toFile())
                   .build();
       checkKeyFormat(credentials);
       return credentials;
-    } catch (IOException e) {
-      throw new ClientException("cannot read a TLS file: " + e.getMessage(), e);
+    } catch (IOException | GeneralSecurityException e) {
+      throw createReadError(e);
     }
+  }
+
+  /** Returns the bytes of each file. */
+  List<ByteString> readContents() {
+    List<ByteString> contents = new ArrayList<>();
+    for (Path file : List.of(caCertificate, certificate, privateKey)) {
+      try (InputStream input = new FileInputStream(file.toFile())) {
+        contents.add(ByteString.readFrom(input));
+      } catch (IOException e) {
+        throw createReadError(e);
+      }
+    }
+    return contents;
+  }
+
+  private static ClientException createReadError(Exception cause) {
+    return new ClientException("cannot read a TLS file: " + cause.getMessage(), cause);
+  }
+
+  /** gRPC would trust only the last authority of each subject, which a renewed one shares. */
+  private static TrustManager[] createTrustManagers(List<X509Certificate> authorities)
+      throws IOException, GeneralSecurityException {
+    KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+    store.load(null, null);
+    for (X509Certificate authority : authorities) {
+      store.setCertificateEntry("authority-" + store.size(), authority);
+    }
+    TrustManagerFactory factory =
+        TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    factory.init(store);
+    return factory.getTrustManagers();
   }
 
   /** gRPC parses the key only when it creates a channel, and its error names no file. */
@@ -59,7 +96,8 @@ public record TlsFiles(Path caCertificate, Path certificate, Path privateKey) {
     }
   }
 
-  private static void checkValidityPeriod(Path file, int maxCertificateCount) throws IOException {
+  private static List<X509Certificate> readValidCertificates(Path file, int maxCertificateCount)
+      throws IOException {
     List<X509Certificate> certificates;
     try (InputStream input = new FileInputStream(file.toFile())) {
       certificates =
@@ -77,5 +115,6 @@ public record TlsFiles(Path caCertificate, Path certificate, Path privateKey) {
     if (error.isPresent()) {
       throw new ClientException(error.get());
     }
+    return certificates;
   }
 }
