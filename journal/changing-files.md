@@ -69,6 +69,8 @@ the complete file fail and name that event, so nothing is duplicated.
 
 ## Output
 
+> Superseded by [consume rotates its own files](consume-rotates-its-own-files.md).
+
 Each write of whole rows is preceded by a `stat` of the path, and followed by a read of the first byte,
 which detects a truncation between the two.
 
@@ -107,6 +109,8 @@ The check of a last line without a line break is unchanged. Its two errors exclu
 complete one can have the same bytes, and each of the two simple rules has already failed, as described above.
 
 ## Rotation across a restart
+
+> Superseded by [consume rotates its own files](consume-rotates-its-own-files.md).
 
 The recent rows were in memory, so a restart between logrotate's copy and its truncation lost them, and nothing told
 a new process which rows a renamed file had. A final commit that timed out also ended the process with such rows.

@@ -20,9 +20,12 @@ That leaves a segment that starts at or after C and below N. A restore always cr
 
 The last case has the same files and the same request as a restore, so no rule can accept it. A stop of the whole cluster is not such a case: the next segment starts at the end of the order, at or after every stored offset.
 
+**A wrong guess.** The first version assumed that a new cluster has one segment. A test's cluster changed its leader four times before its first event, so an offset without a token was refused at random in a cluster that had never stopped.
+A restore also restarts every source and sink, which the sessions record. So the rule applies only once a session has ended. Marking each segment as a failover or a start would refuse still less, but changes the log and the snapshot.
+
 A token moves C to its own end. `seek` says that the offset continues nothing, and disables the rule. A commit without a token gets the same rule, unless its connection has opened the subscription:
 a restore closes every connection, and a program without tokens must be able to commit what it reads across a failover.
 
-**Limit.** The second point assumes that the last commit was this program's. If the subscription was created again after the restore, or another reader has advanced it past S, only the token detects the restore.
+**Limit.** A commit on a connection that has opened the subscription is not verified without its token. And the second point assumes that the last commit was this program's. If the subscription was created again after the restore, or another reader has advanced it past S, only the token detects the restore.
 
 **Tests.** `LineageTest`, `test_restore.py`, and `ConsumeRestoreTest` for gRPC calls. The simulated subscribers now keep their tokens through every fault.

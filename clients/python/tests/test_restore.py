@@ -40,6 +40,7 @@ def restored(tmp_path_factory: pytest.TempPathFactory) -> Iterator[RestoredClust
         subscriber = clients.enter_context(Subscriber(cluster.read_config()))
         send_events(cluster, 100)
         subscriber.poll(TIMEOUT_SECONDS, min_count=100)
+        subscriber.commit(50)
         backup_token = subscriber.history_token
         continued_producer = clients.enter_context(Producer(cluster.read_config(), "continued"))
         run_command("cluster", "stop", cluster.directory)
@@ -86,10 +87,19 @@ def test_a_subscriber_with_discarded_results_fails(restored: RestoredCluster) ->
         restored.subscriber.poll(TIMEOUT_SECONDS)
 
 
-@pytest.mark.xfail(reason="the request equals a deliberate seek", raises=pytest.fail.Exception)
 def test_an_offset_without_a_token_is_refused_after_a_restore(restored: RestoredCluster) -> None:
-    with pytest.raises(ClientError):
+    with pytest.raises(ClientError, match="no history_token names the results"):
         Subscriber(restored.config, "default", 150).close()
+
+
+def test_an_offset_up_to_the_backup_needs_no_token(restored: RestoredCluster) -> None:
+    with Subscriber(restored.config, "default", 100) as subscriber:
+        assert len(subscriber.poll(TIMEOUT_SECONDS, min_count=300)) == 300
+
+
+def test_a_seek_skips_the_results_of_the_restored_cluster(restored: RestoredCluster) -> None:
+    with Subscriber(restored.config, "default", 150, seek=True) as subscriber:
+        assert len(subscriber.poll(TIMEOUT_SECONDS, min_count=250)) == 250
 
 
 def test_a_producer_whose_epoch_was_reused_fails(restored: RestoredCluster) -> None:

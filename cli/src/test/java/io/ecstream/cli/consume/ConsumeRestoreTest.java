@@ -5,13 +5,23 @@ import static io.ecstream.cli.CommandResult.runSuccessfully;
 import static io.ecstream.cli.consume.OutputFixture.listFinishedFiles;
 import static io.ecstream.cli.consume.OutputFixture.readFinishedRows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.ecstream.cli.JavaProcess;
 import io.ecstream.cli.SmallCluster;
+import io.ecstream.client.ClientConfig;
 import io.ecstream.client.Event;
 import io.ecstream.client.Producer;
+import io.ecstream.client.Subscriber;
+import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.launcher.LocalCluster;
+import io.ecstream.protocol.v1.CommitPositionRequest;
+import io.ecstream.protocol.v1.ResultsGrpc;
+import io.ecstream.protocol.v1.SubscribeRequest;
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,6 +46,7 @@ class ConsumeRestoreTest {
     Path log = directory.resolve("log");
     String config = small.getConfigOption();
     String outputOption = "--output-directory=" + output;
+    runSuccessfully("subscription", "create", config, "grpc");
     sendEvent("kept");
     runSuccessfully("consume", config, outputOption, "--until-end");
     small.getCluster().stop();
@@ -67,6 +78,40 @@ class ConsumeRestoreTest {
     Files.delete(discardedFile);
     runSuccessfully("consume", config, outputOption, "--until-end");
     assertThat(readFinishedRows(output)).containsExactly("0,0,0,kept,1,,0.5", "1,1,0,new,1,,0.5");
+
+    assertOffsetWithoutTokenIsRefused();
+  }
+
+  /** The subscription {@code grpc} is at offset 0, and offset 1 follows the restore. */
+  private void assertOffsetWithoutTokenIsRefused() throws InterruptedException {
+    ClientConfig config = ClientConfigs.create(small.getCluster().getConfig());
+    assertThatThrownBy(() -> Subscriber.open(config, "grpc", 2))
+        .hasMessageContaining("no history_token names the results");
+    try (Subscriber subscriber = Subscriber.seekToOffset(config, "grpc", 2)) {
+      Subscriber.open(config, "grpc", 2, subscriber.getHistoryToken()).close();
+    }
+    ManagedChannel channel =
+        Grpc.newChannelBuilder(
+                config.sinkAddresses().getFirst(), InsecureChannelCredentials.create())
+            .build();
+    try {
+      ResultsGrpc.ResultsBlockingStub results = ResultsGrpc.newBlockingStub(channel);
+      long creationToken = new SubscriptionClient(config, "grpc").getOwner().creationToken();
+      CommitPositionRequest commit =
+          CommitPositionRequest.newBuilder()
+              .setSubscription("grpc")
+              .setExpectedCreationToken(creationToken)
+              .setNextOffset(2)
+              .build();
+      assertThatThrownBy(() -> results.commitPosition(commit))
+          .hasMessageContaining("no history_token names the results");
+      assertThat(small.getPosition("grpc")).isZero();
+
+      results.subscribe(SubscribeRequest.newBuilder().setSubscription("grpc").build()).next();
+      assertThat(results.commitPosition(commit).getPosition()).isEqualTo(2);
+    } finally {
+      channel.shutdownNow();
+    }
   }
 
   private void sendEvent(String stream) throws Exception {

@@ -54,6 +54,20 @@ public final class Lineage {
                 .equals(OptionalLong.of(position.getSegmentToken())));
   }
 
+  /**
+   * Returns whether a history that has the same results as this one below {@code startOffset}, and
+   * diverges only where a segment starts, can have another result below {@code endOffset}. No
+   * history precedes the first segment, and an evicted segment may have started anywhere.
+   */
+  boolean mayDivergeBetween(long startOffset, long endOffset) {
+    for (LineageSegment segment : segments.reversed()) {
+      if (segment.getFirstOffset() < endOffset) {
+        return segment.getFirstOffset() >= startOffset && segment.getFirstEntry() > 0;
+      }
+    }
+    return startOffset < endOffset;
+  }
+
   void appendSegment(LineageSegment segment) {
     segments.add(segment);
     if (segments.size() > MAX_SEGMENT_COUNT) {

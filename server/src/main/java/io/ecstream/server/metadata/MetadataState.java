@@ -149,6 +149,15 @@ public final class MetadataState {
         : OptionalLong.of(skips.getHistory().extendToken(token.getAsLong(), endOffset));
   }
 
+  /**
+   * Returns whether a restore from a backup may have ended this history at or after {@code
+   * startOffset} and below {@code endOffset}, and so replaced the later results. A restore starts a
+   * segment there, and restarts the sources and sinks.
+   */
+  public boolean mayBeRestoredBetween(long startOffset, long endOffset) {
+    return lineage.mayDivergeBetween(startOffset, endOffset) && sessions.hasEndedSession();
+  }
+
   /** Like {@link #findResultToken}, for the micro-batches and changes below {@code endBatch}. */
   public OptionalLong findBatchToken(long endBatch) {
     return findToken(LineageSegment::getFirstBatch, endBatch, order.getNextBatch());

@@ -24,6 +24,11 @@ final class SessionTable {
     return sessions.getOrDefault(nodeId, SessionState.getDefaultInstance());
   }
 
+  /** Returns whether any source or sink has been restarted or removed. */
+  boolean hasEndedSession() {
+    return sessions.values().stream().anyMatch(session -> session.getIncarnation() > 1);
+  }
+
   /** Also withdraws the synced offsets, because the node may have lost its disk. */
   void openSession(String nodeId, long token, long maxResultIndexBytes) {
     long incarnation = getSession(nodeId).getIncarnation() + 1;

@@ -49,7 +49,7 @@ public final class SubscriberRequests {
         && request.hasFirstOffset()
         && validateSubscribe(request, connection).isOk()) {
       resultServer.addFeed(request, request.getFirstOffset(), stream);
-      recordToken(request, connection);
+      recordOpening(request, connection);
       return;
     }
     replica.readCurrentState(
@@ -60,7 +60,7 @@ public final class SubscriberRequests {
             stream.close(status);
             return;
           }
-          recordToken(request, connection);
+          recordOpening(request, connection);
           long position = findSubscription(request.getSubscription()).orElseThrow().getPosition();
           resultServer.addFeed(
               request, request.hasFirstOffset() ? request.getFirstOffset() : position, stream);
@@ -79,8 +79,11 @@ public final class SubscriberRequests {
         request.hasExpectedCreationToken()
             ? Optional.of(request.getExpectedCreationToken())
             : connection.findToken(name);
-    // This replica may lag, so only the current state can show that the history token is wrong.
-    if (token.isPresent() && validateHistoryToken(request.getHistoryToken()).isOk()) {
+    // This replica may lag. It can confirm the history of the offsets that it has, and only the
+    // current state can show that a history is wrong.
+    if (token.isPresent()
+        && request.getNextOffset() <= replica.getState().getOrder().getNextOffset()
+        && validateCommitHistory(request, connection).isOk()) {
       submitCommit(request, token.get(), responder);
       return;
     }
@@ -88,7 +91,7 @@ public final class SubscriberRequests {
         replica,
         responder,
         _ -> {
-          Status status = validateHistoryToken(request.getHistoryToken());
+          Status status = validateCommitHistory(request, connection);
           if (!status.isOk()) {
             responder.fail(status);
           } else if (token.isEmpty() && hasCreationToken(name)) {
@@ -106,6 +109,36 @@ public final class SubscriberRequests {
   /** Without a token, the subscription is the first of its name: the configuration created it. */
   private boolean hasCreationToken(String name) {
     return findSubscription(name).filter(current -> current.getCreationToken() != 0).isPresent();
+  }
+
+  /** A restore closes every connection, so the results of an open one are of this history. */
+  private Status validateCommitHistory(CommitPositionRequest request, ClientConnection connection) {
+    Status status = validateHistoryToken(request.getHistoryToken());
+    Optional<SubscriptionState> subscription = findSubscription(request.getSubscription());
+    if (!status.isOk()
+        || subscription.isEmpty()
+        || connection.hasOpened(request.getSubscription())) {
+      return status;
+    }
+    return validateSkippedResults(
+        subscription.get(), request.getNextOffset(), request.getHistoryToken());
+  }
+
+  /**
+   * Verifies that a client which continues at {@code offset} has read this history's results from
+   * the position on. The subscription's last commit and the valid {@code token} each prove that up
+   * to their offset. Beyond both, it holds unless a restore may have replaced results there.
+   */
+  private Status validateSkippedResults(
+      SubscriptionState subscription, long offset, HistoryToken token) {
+    long position = subscription.getPosition();
+    long verifiedOffset = Math.max(position - subscription.getSkippedCount(), token.getEndOffset());
+    if (offset <= position || !replica.getState().mayBeRestoredBetween(verifiedOffset, offset)) {
+      return Status.OK;
+    }
+    return Status.INVALID_ARGUMENT.withDescription(
+        "offset %d is past the position %d of subscription '%s', and no history_token names the results between them, which differ if the cluster was restored from a backup; pass the token that was stored with the offset, or open the subscription at its position, or seek to skip those results"
+            .formatted(offset, position, subscription.getName()));
   }
 
   private Status validateHistoryToken(HistoryToken token) {
@@ -130,12 +163,13 @@ public final class SubscriberRequests {
   }
 
   /** A continuation keeps the token of the call that it continues. */
-  private void recordToken(SubscribeRequest request, ClientConnection connection) {
+  private void recordOpening(SubscribeRequest request, ClientConnection connection) {
     String name = request.getSubscription();
-    if (findExpectedToken(request, connection).isEmpty()) {
-      findSubscription(name)
-          .ifPresent(current -> connection.recordToken(name, current.getCreationToken()));
-    }
+    connection.recordOpening(
+        name,
+        findExpectedToken(request, connection).isEmpty()
+            ? findSubscription(name).map(SubscriptionState::getCreationToken)
+            : Optional.empty());
   }
 
   private Status validateSubscribe(SubscribeRequest request, ClientConnection connection) {
@@ -171,7 +205,9 @@ public final class SubscriberRequests {
           "first_offset %d is past the %d committed events"
               .formatted(request.getFirstOffset(), endOffset));
     }
-    return Status.OK;
+    return request.getSeek()
+        ? Status.OK
+        : validateSkippedResults(current, request.getFirstOffset(), request.getHistoryToken());
   }
 
   private Optional<SubscriptionState> findSubscription(String name) {

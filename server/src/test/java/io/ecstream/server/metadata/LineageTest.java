@@ -74,6 +74,44 @@ class LineageTest {
 
     assertThat(driver.state.containsPosition(position)).isFalse();
     assertThat(driver.state.findResultToken(1)).isEmpty();
+    assertThat(driver.state.getLineage().mayDivergeBetween(0, 1)).isTrue();
+  }
+
+  @Test
+  void historiesDivergeOnlyWhereALaterSegmentStarts() {
+    commitEvent();
+    commitEvent();
+    startSegment(1);
+    commitEvent();
+    commitEvent();
+    Lineage lineage = driver.state.getLineage();
+
+    assertThat(lineage.mayDivergeBetween(0, 2)).isFalse();
+    assertThat(lineage.mayDivergeBetween(0, 3)).isTrue();
+    assertThat(lineage.mayDivergeBetween(2, 3)).isTrue();
+    assertThat(lineage.mayDivergeBetween(2, 2)).isFalse();
+    assertThat(lineage.mayDivergeBetween(3, 4)).isFalse();
+  }
+
+  @Test
+  void historiesMayDivergeAtOffsetZeroAfterARestoreOfAnEmptyCluster() {
+    driver.state = new MetadataState();
+    startSegment(1);
+    assertThat(driver.state.getLineage().mayDivergeBetween(0, 1)).isFalse();
+
+    startSegment(2);
+    assertThat(driver.state.getLineage().mayDivergeBetween(0, 1)).isTrue();
+  }
+
+  @Test
+  void aClusterWhoseNodesNeverRestartedWasNotRestored() {
+    driver.state.getSessions().openSession("sink", /* token= */ 1, /* maxResultIndexBytes= */ 0);
+    startSegment(1);
+    commitEvent();
+    assertThat(driver.state.mayBeRestoredBetween(0, 1)).isFalse();
+
+    driver.state.getSessions().openSession("sink", /* token= */ 2, /* maxResultIndexBytes= */ 0);
+    assertThat(driver.state.mayBeRestoredBetween(0, 1)).isTrue();
   }
 
   private void startSegment(long token) {
