@@ -136,6 +136,15 @@ groups:
         annotations:
           summary: >-
             A {{ $labels.role }} has failed. Start or replace it.
+      - alert: EcstreamZoneDown
+        expr: >-
+          max by (job) (ecstream_sink_failed_zones
+          unless on (job, instance) ecstream_controllers_reachable == 0) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            No node of a zone answers, so one more failure can stop the cluster. The dashboard names the zone; restart no node of the others.
       - alert: EcstreamNodeUnhealthy
         expr: ecstream_healthy == 0
         for: 1m
@@ -158,7 +167,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: >-
-            Retained events lack a second copy, or a node cannot tell. Start the nodes that are down, and touch no other disk.
+            Retained events lack a second copy in another zone, or a node cannot tell. Start the nodes that are down, and touch no other disk.
       - alert: EcstreamDiskFailing
         expr: increase(ecstream_storage_failures_total[5m]) > 0 or max_over_time(ecstream_storage_full[5m]) > 0
         labels: {severity: critical}
