@@ -1,6 +1,7 @@
 package io.ecstream.bench.chaos;
 
 import io.ecstream.config.NodeConfig;
+import io.ecstream.config.NodeRole;
 import io.ecstream.config.ZoneRules;
 import java.io.IOException;
 import java.util.List;
@@ -21,7 +22,10 @@ record ZoneFaults(FaultContext context, ProcessFaults processes) {
     processes.stopNodes(nodeIds, /* isKill= */ true);
     context.reportAction("empty the disks of", nodeIds);
     for (String nodeId : nodeIds) {
-      PathUtils.deleteDirectory(context.getConfig().getNode(nodeId).dataDirectory());
+      NodeConfig node = context.getConfig().getNode(nodeId);
+      if (node.role() != NodeRole.PROCESSOR) {
+        PathUtils.deleteDirectory(node.dataDirectory());
+      }
     }
     context.sleepRandomly();
     context.clients().awaitResults();

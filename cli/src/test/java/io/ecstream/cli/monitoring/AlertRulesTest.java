@@ -70,7 +70,7 @@ class AlertRulesTest {
             "5x70"),
         new Failure("NodeFailed", "sink_nodes role='source',state='down'", "1x70"),
         new Failure("ZoneDown", "sink_failed_zones", "1x70"),
-new Failure("NodeUnhealthy", "healthy instance='controller'", "0+0x70"),
+        new Failure("NodeUnhealthy", "healthy instance='controller'", "0+0x70"),
         new Failure(
             "ParityExhausted",
             "sink_group_max_failed_processors",
@@ -167,7 +167,7 @@ new Failure("NodeUnhealthy", "healthy instance='controller'", "0+0x70"),
     series.put("ecstream_controllers_reachable{job='ecstream',instance='a'}", "0+0x70");
     series.put("ecstream_sink_pending_age_seconds{job='ecstream',instance='a'}", "0+0x70");
     series.put("ecstream_sink_failed_pairs{job='ecstream',instance='a'}", "0+0x70");
-series.put("ecstream_sink_failed_zones{job='ecstream',instance='a'}", "2x70");
+    series.put("ecstream_sink_failed_zones{job='ecstream',instance='a'}", "2x70");
     series.put("ecstream_sink_pending_age_seconds{job='ecstream',instance='b'}", "0+60x70");
     series.put("ecstream_sink_failed_pairs{job='ecstream',instance='b'}", "1x70");
     AlertRules.assertFiring(directory, series, List.of("SinkPairDown", "OutputStalled"));
