@@ -77,7 +77,7 @@ public final class BrokerPoller implements AutoCloseable {
   }
 
   /** Returns the ids of {@code topic} at those {@code brokers} that answer and know it. */
-  synchronized List<Uuid> fetchTopicIds(Collection<Node> brokers, String topic)
+  public synchronized List<Uuid> fetchTopicIds(Collection<Node> brokers, String topic)
       throws InterruptedException {
     List<String> addresses = brokers.stream().map(BrokerPoller::formatAddress).distinct().toList();
     return sendToAll(new MetadataRequest.Builder(List.of(topic), false), addresses)

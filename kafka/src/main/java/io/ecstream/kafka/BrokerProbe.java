@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Tells whether this process reaches the brokers that its work needs. A partition without a leader
  * does not count, since no other process could use it either. For one thread.
  */
-final class BrokerProbe {
+public final class BrokerProbe {
   /**
    * At one probe per second, exceeds the 9 s after which Kafka replaces a failed leader, so that
    * this moves no shards.
@@ -37,7 +37,7 @@ final class BrokerProbe {
   private final Map<String, Map<Integer, Node>> leadersByTopic = new ConcurrentHashMap<>();
   private final Map<String, Target> targetsByName = new HashMap<>();
 
-  BrokerProbe(Admin admin, List<String> topics) {
+  public BrokerProbe(Admin admin, List<String> topics) {
     this.admin = admin;
     this.topics = topics;
   }
@@ -48,7 +48,7 @@ final class BrokerProbe {
    *
    * @throws TimeoutException if one of them, or every broker, has not answered for a minute
    */
-  boolean probeBrokers(List<String> transactionalIds) throws InterruptedException {
+  public boolean probeBrokers(List<String> transactionalIds) throws InterruptedException {
     topics.forEach(this::requestLeaders);
     KafkaClients.checkConnection(admin);
     boolean hasMetadata = leadersByTopic.keySet().containsAll(topics);
@@ -64,7 +64,7 @@ final class BrokerProbe {
     for (var description : admin.describeTopics(List.of(topic)).topicNameValues().values()) {
       var _ =
           description.thenApply(
-              value -> leadersByTopic.put(topic, TopicInspector.findLeaders(value)));
+              value -> leadersByTopic.put(topic, KafkaClients.findLeaders(value)));
     }
   }
 

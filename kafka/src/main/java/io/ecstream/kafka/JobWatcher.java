@@ -4,13 +4,13 @@ import io.ecstream.client.UnknownOutcomeException;
 import io.ecstream.protocol.v1.JobDescription;
 
 /** Tells whether a job update has changed the features or the columns of {@code job}. */
-record JobWatcher(
+public record JobWatcher(
     SharedCall<JobDescription> latestJob, JobDescription job, ConnectorListener listener) {
   /**
    * Reflects every update that has returned before the call. Like a producer, it waits for as long
    * as the cluster is down.
    */
-  boolean isJobOutdated() throws InterruptedException {
+  public boolean isJobOutdated() throws InterruptedException {
     while (true) {
       try {
         return !hasSameFormat(latestJob.fetchValue(), job);

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.CommonClientConfigs;
@@ -38,7 +39,9 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigResource;
@@ -130,7 +133,7 @@ public final class KafkaClients {
   }
 
   /** Returns the network layer of Kafka's clients, which is not a public API. */
-  NetworkClient createNetworkClient(Metrics metrics, LogContext logContext) {
+  public NetworkClient createNetworkClient(Metrics metrics, LogContext logContext) {
     AdminClientConfig config = new AdminClientConfig(createSettings());
     return ClientUtils.createNetworkClient(
         config,
@@ -157,25 +160,25 @@ public final class KafkaClients {
   }
 
   /** Returns a client that fences transactional ids as fast as a producer does. */
-  Admin createFencingAdmin() {
+  public Admin createFencingAdmin() {
     Map<String, Object> settings = createRefreshingSettings();
     settings.putIfAbsent(ProducerConfig.RETRY_BACKOFF_MS_CONFIG, FIRST_RETRY_BACKOFF_MILLIS);
     return Admin.create(settings);
   }
 
   /** Returns a consumer of committed records, which belongs to no group and never resets. */
-  Consumer<byte[], byte[]> createConsumer() {
+  public Consumer<byte[], byte[]> createConsumer() {
     return createConsumer(createSettings(), new ByteArrayDeserializer());
   }
 
   /** Like {@link #createConsumer()}, but it also reads open and aborted transactions. */
-  Consumer<byte[], byte[]> createUncommittedConsumer() {
+  public Consumer<byte[], byte[]> createUncommittedConsumer() {
     return createConsumer(
         createSettings(), new ByteArrayDeserializer(), IsolationLevel.READ_UNCOMMITTED);
   }
 
   /** Like {@link #createConsumer()}, but a value is a view of the fetched bytes, not a copy. */
-  Consumer<byte[], ByteBuffer> createImportConsumer() {
+  public Consumer<byte[], ByteBuffer> createImportConsumer() {
     Map<String, Object> settings = createSettings();
     settings.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, getImportPollRecordCount());
     // A follower can have compacted a record that the GapInspector still finds at the leader.
@@ -183,12 +186,12 @@ public final class KafkaClients {
     return createConsumer(settings, new ByteBufferDeserializer());
   }
 
-  int getImportPollRecordCount() {
+  public int getImportPollRecordCount() {
     return getIntSetting(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, IMPORT_POLL_RECORD_COUNT);
   }
 
   /** Returns a consumer that only reads the offsets of {@code groupId}, and never joins it. */
-  Consumer<byte[], byte[]> createOffsetConsumer(String groupId) {
+  public Consumer<byte[], byte[]> createOffsetConsumer(String groupId) {
     Map<String, Object> settings = createSettings();
     settings.put(ConsumerConfig.GROUP_ID_CONFIG, groupId);
     settings.remove(ConsumerConfig.GROUP_INSTANCE_ID_CONFIG);
@@ -197,7 +200,7 @@ public final class KafkaClients {
   }
 
   /** Returns a consumer that seeks often. Each seek waits for the end of a pending fetch. */
-  Consumer<byte[], byte[]> createSeekingConsumer() {
+  public Consumer<byte[], byte[]> createSeekingConsumer() {
     Map<String, Object> settings = createSettings();
     settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, SEEKING_FETCH_WAIT_MILLIS);
     return createConsumer(settings, new ByteArrayDeserializer());
@@ -223,7 +226,7 @@ public final class KafkaClients {
   }
 
   /** The consumer has nothing to commit, and would otherwise wait for its pending fetch. */
-  static void closeConsumer(Consumer<?, ?> consumer) {
+  public static void closeConsumer(Consumer<?, ?> consumer) {
     // With the thread's interrupt status set, close logs errors and throws.
     boolean isInterrupted = Thread.interrupted();
     consumer.close(CloseOptions.timeout(Duration.ZERO));
@@ -233,12 +236,12 @@ public final class KafkaClients {
   }
 
   /** Without the leaders, {@code seek} defers the validation of a leader epoch to a poll. */
-  static void loadLeaders(Consumer<?, ?> consumer, List<TopicPartition> partitions) {
+  public static void loadLeaders(Consumer<?, ?> consumer, List<TopicPartition> partitions) {
     consumer.beginningOffsets(partitions);
   }
 
   /** Unlike a plain poll, this throws if the leader of an assigned partition stays unreachable. */
-  static ConsumerRecords<byte[], byte[]> pollOrFail(
+  public static ConsumerRecords<byte[], byte[]> pollOrFail(
       Consumer<byte[], byte[]> consumer, Duration timeout) {
     ConsumerRecords<byte[], byte[]> records = consumer.poll(timeout);
     if (records.isEmpty()) {
@@ -264,7 +267,7 @@ public final class KafkaClients {
   }
 
   /** Returns a transactional producer of records of up to {@link #getMaxCopyBytes}. */
-  Producer<byte[], byte[]> createCopyingProducer(String transactionalId) {
+  public Producer<byte[], byte[]> createCopyingProducer(String transactionalId) {
     Map<String, Object> settings = createSettings();
     settings.put(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, getMaxCopyBytes());
     settings.putIfAbsent(ProducerConfig.RETRY_BACKOFF_MS_CONFIG, FIRST_RETRY_BACKOFF_MILLIS);
@@ -272,7 +275,7 @@ public final class KafkaClients {
     return createDurableProducer(settings);
   }
 
-  int getMaxCopyBytes() {
+  public int getMaxCopyBytes() {
     return getIntSetting(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, MAX_COPY_BYTES);
   }
 
@@ -282,13 +285,13 @@ public final class KafkaClients {
   }
 
   /** Aborts an open transaction. */
-  static void closeTransactionalProducer(Producer<?, ?> producer) {
+  public static void closeTransactionalProducer(Producer<?, ?> producer) {
     // A rebalance interrupts this thread. The producer would then log an error, and skip the abort.
     Uninterruptibles.joinUninterruptibly(
         Thread.ofPlatform().name("kafka-close").start(() -> producer.close(CLOSE_TIMEOUT)));
   }
 
-  Producer<byte[], byte[]> createTransactionalProducer(String transactionalId) {
+  public Producer<byte[], byte[]> createTransactionalProducer(String transactionalId) {
     Map<String, Object> settings = createSettings();
     settings.putIfAbsent(ProducerConfig.BATCH_SIZE_CONFIG, 256 << 10);
     settings.putIfAbsent(ProducerConfig.SEND_BUFFER_CONFIG, AUTOMATIC_SOCKET_BUFFER);
@@ -311,7 +314,7 @@ public final class KafkaClients {
   /**
    * Returns the time after which the broker aborts a transaction or the producer's commit fails.
    */
-  Duration getTransactionTimeout() {
+  public Duration getTransactionTimeout() {
     return Duration.ofMillis(
         Math.min(
             getTimeoutMillis(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG),
@@ -346,7 +349,7 @@ public final class KafkaClients {
   }
 
   /** Also returns false if the brokers report no permissions. */
-  static boolean hasReadPermission(Admin admin, String topic) throws InterruptedException {
+  public static boolean hasReadPermission(Admin admin, String topic) throws InterruptedException {
     var options = new DescribeTopicsOptions().includeAuthorizedOperations(true);
     return awaitResult(admin.describeTopics(List.of(topic), options).allTopicNames())
         .values()
@@ -375,12 +378,12 @@ public final class KafkaClients {
     return topic.partitions().stream().mapToInt(info -> info.replicas().size()).min().orElseThrow();
   }
 
-  static Future<String> requestCleanupPolicy(Admin admin, String topic) {
+  public static Future<String> requestCleanupPolicy(Admin admin, String topic) {
     return requestTopicSetting(admin, topic, TopicConfig.CLEANUP_POLICY_CONFIG);
   }
 
   /** Fails with InvalidConfigurationException if the brokers deny or omit the setting. */
-  static Future<String> requestTopicSetting(Admin admin, String topic, String name) {
+  public static Future<String> requestTopicSetting(Admin admin, String topic, String name) {
     return admin
         .describeConfigs(List.of(new ConfigResource(ConfigResource.Type.TOPIC, topic)))
         .all()
@@ -395,7 +398,7 @@ public final class KafkaClients {
             });
   }
 
-  static String fetchCleanupPolicy(Admin admin, String topic) throws InterruptedException {
+  public static String fetchCleanupPolicy(Admin admin, String topic) throws InterruptedException {
     return fetchTopicSetting(admin, topic, TopicConfig.CLEANUP_POLICY_CONFIG);
   }
 
@@ -440,5 +443,12 @@ public final class KafkaClients {
     } catch (ExecutionException e) {
       throw e.getCause() instanceof KafkaException failure ? failure : new KafkaException(e);
     }
+  }
+
+  /** Omits the partitions that have no leader. */
+  public static Map<Integer, Node> findLeaders(TopicDescription description) {
+    return description.partitions().stream()
+        .filter(info -> info.leader() != null && !info.leader().isEmpty())
+        .collect(Collectors.toMap(TopicPartitionInfo::partition, TopicPartitionInfo::leader));
   }
 }

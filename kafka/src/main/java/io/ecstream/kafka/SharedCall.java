@@ -7,8 +7,8 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /** A remote read that answers all threads that were waiting when it started. Thread-safe. */
-final class SharedCall<T> {
-  interface Call<T> {
+public final class SharedCall<T> {
+  public interface Call<T> {
     T fetchValue() throws InterruptedException;
   }
 
@@ -18,12 +18,12 @@ final class SharedCall<T> {
   private long resultNumber;
   private @Nullable T result;
 
-  SharedCall(Call<T> call) {
+  public SharedCall(Call<T> call) {
     this.call = call;
   }
 
   /** Returns the result of a call that started after this method did. */
-  T fetchValue() throws InterruptedException {
+  public T fetchValue() throws InterruptedException {
     long earlierCount = startedCount.get();
     lock.lockInterruptibly();
     try {

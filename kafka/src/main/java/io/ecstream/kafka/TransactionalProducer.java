@@ -9,12 +9,15 @@ import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.InvalidPidMappingException;
+import org.apache.kafka.common.errors.InvalidProducerEpochException;
 import org.apache.kafka.common.errors.InvalidTxnStateException;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.TransactionAbortableException;
@@ -26,18 +29,18 @@ import org.jspecify.annotations.Nullable;
  * cause that a new producer would have too. After a fencing, each connector closes its producer and
  * resumes at the committed position, which is correct for either outcome of the transaction.
  */
-class TransactionalProducer extends KafkaProducer<byte[], byte[]> {
+public class TransactionalProducer extends KafkaProducer<byte[], byte[]> {
   /** A failure is permanent once more producers of an id than this have had one in a row. */
   static final int MAX_RESTART_COUNT = 10;
 
-  final String transactionalId;
+  protected final String transactionalId;
   private final Multiset<String> failureCounts;
 
   /** Only a producer's first failure counts, since its later calls repeat it. */
   private final AtomicBoolean hasFailed = new AtomicBoolean();
 
   /** {@code failureCounts} is thread-safe, and has an id for each consecutive failed producer. */
-  TransactionalProducer(Map<String, Object> settings, Multiset<String> failureCounts) {
+  protected TransactionalProducer(Map<String, Object> settings, Multiset<String> failureCounts) {
     super(settings, new ByteArraySerializer(), new ByteArraySerializer());
     this.transactionalId = String.valueOf(settings.get(ProducerConfig.TRANSACTIONAL_ID_CONFIG));
     this.failureCounts = failureCounts;
@@ -120,5 +123,33 @@ class TransactionalProducer extends KafkaProducer<byte[], byte[]> {
     KafkaException fencing = new ProducerFencedException(cause.getMessage());
     fencing.initCause(failure);
     return fencing;
+  }
+
+  /**
+   * Returns whether {@code failure} shows that a later writer, a timeout or the expiry of its idle
+   * transactional id has fenced one.
+   */
+  public static boolean isFencing(Throwable failure) {
+    return Throwables.getCausalChain(failure).stream()
+        .anyMatch(
+            cause ->
+                cause instanceof ProducerFencedException
+                    || cause instanceof InvalidProducerEpochException
+                    || cause instanceof InvalidPidMappingException
+                    || cause instanceof InvalidTxnStateException);
+  }
+
+  /** A send that has blocked for max.block.ms does not throw, but returns a failed future. */
+  public static void sendRecord(
+      Producer<byte[], byte[]> producer, ProducerRecord<byte[], byte[]> record) {
+    Future<RecordMetadata> outcome = producer.send(record);
+    // commitTransaction throws any later failure.
+    if (outcome.isDone()) {
+      try {
+        KafkaClients.awaitResult(outcome);
+      } catch (InterruptedException e) {
+        throw new InterruptException(e);
+      }
+    }
   }
 }

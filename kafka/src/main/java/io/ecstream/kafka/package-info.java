@@ -1,2 +1,2 @@
-/** The Kafka connectors for events and results. See docs/reference/kafka.md. */
+/** The Kafka clients that the import, export and join share. See docs/reference/kafka.md. */
 package io.ecstream.kafka;

@@ -33,10 +33,10 @@ class TransactionalProducerTest {
         assertThat(convertFailure(failure))
             .isInstanceOf(ProducerFencedException.class)
             .hasCause(failure)
-            .matches(TransactionWriter::isFencing)
+            .matches(TransactionalProducer::isFencing)
             .matches(
                 fencing ->
-                    TransactionWriter.isFencing(new KafkaException("dead letters", fencing)));
+                    TransactionalProducer.isFencing(new KafkaException("dead letters", fencing)));
       }
     }
   }
@@ -51,7 +51,7 @@ class TransactionalProducerTest {
             new TransactionAbortableException("retries", new TimeoutException("timeout")))) {
       for (KafkaException failure : List.of(cause, new KafkaException("error state", cause))) {
         assertThat(convertFailure(failure)).isSameAs(failure);
-        assertThat(TransactionWriter.isFencing(failure)).isFalse();
+        assertThat(TransactionalProducer.isFencing(failure)).isFalse();
       }
     }
   }

@@ -1,8 +1,8 @@
 package io.ecstream.cli.kafka;
 
-import io.ecstream.kafka.ExportOptions;
-import io.ecstream.kafka.ExportOptions.Action;
-import io.ecstream.kafka.ExportOptions.ResultOrigin;
+import io.ecstream.kafka.export.ExportOptions;
+import io.ecstream.kafka.export.ExportOptions.Action;
+import io.ecstream.kafka.export.ExportOptions.ResultOrigin;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;

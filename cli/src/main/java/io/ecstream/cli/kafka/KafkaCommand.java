@@ -1,6 +1,6 @@
 package io.ecstream.cli.kafka;
 
-import io.ecstream.kafka.StartPosition;
+import io.ecstream.kafka.importer.StartPosition;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

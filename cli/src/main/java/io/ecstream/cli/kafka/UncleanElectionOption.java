@@ -1,6 +1,6 @@
 package io.ecstream.cli.kafka;
 
-import io.ecstream.kafka.UncleanElectionCheck;
+import io.ecstream.kafka.loss.UncleanElectionCheck;
 import picocli.CommandLine.Option;
 
 /** The mixin that disables the {@link UncleanElectionCheck}. */

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
-import io.ecstream.kafka.GroupInputsTopic;
 import io.ecstream.kafka.KafkaClients;
-import io.ecstream.kafka.MarkerCheckingProducer;
-import io.ecstream.kafka.OffsetMarkerCheck;
-import io.ecstream.kafka.TransactionOutcomes;
-import io.ecstream.kafka.WrittenTopics;
+import io.ecstream.kafka.transaction.GroupInputsTopic;
+import io.ecstream.kafka.transaction.MarkerCheckingProducer;
+import io.ecstream.kafka.transaction.OffsetMarkerCheck;
+import io.ecstream.kafka.transaction.TransactionOutcomes;
+import io.ecstream.kafka.transaction.WrittenTopics;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.KafkaConsumer;

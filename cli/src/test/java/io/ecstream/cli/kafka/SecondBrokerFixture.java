@@ -5,12 +5,12 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.util.concurrent.Futures;
-import io.ecstream.kafka.GroupInputsTopic;
 import io.ecstream.kafka.KafkaClients;
-import io.ecstream.kafka.MarkerCheckingProducer;
-import io.ecstream.kafka.OffsetMarkerCheck;
-import io.ecstream.kafka.TransactionOutcomes;
-import io.ecstream.kafka.WrittenTopics;
+import io.ecstream.kafka.transaction.GroupInputsTopic;
+import io.ecstream.kafka.transaction.MarkerCheckingProducer;
+import io.ecstream.kafka.transaction.OffsetMarkerCheck;
+import io.ecstream.kafka.transaction.TransactionOutcomes;
+import io.ecstream.kafka.transaction.WrittenTopics;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.ecstream.kafka.join;
 
-import io.ecstream.kafka.GroupInputs;
-import io.ecstream.kafka.GroupProgress;
 import io.ecstream.kafka.KafkaClients;
+import io.ecstream.kafka.transaction.GroupInputs;
+import io.ecstream.kafka.transaction.GroupProgress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.ecstream.kafka.join;
 
 import com.google.common.collect.Maps;
 import io.ecstream.kafka.KafkaClients;
-import io.ecstream.kafka.MarkerCheckingProducer;
+import io.ecstream.kafka.transaction.MarkerCheckingProducer;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;

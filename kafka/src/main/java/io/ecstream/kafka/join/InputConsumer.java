@@ -1,10 +1,10 @@
 package io.ecstream.kafka.join;
 
-import io.ecstream.kafka.GroupInputs;
-import io.ecstream.kafka.GroupLossDetector;
 import io.ecstream.kafka.JobTracker;
 import io.ecstream.kafka.KafkaClients;
-import io.ecstream.kafka.LossReporter;
+import io.ecstream.kafka.loss.GroupLossDetector;
+import io.ecstream.kafka.loss.LossReporter;
+import io.ecstream.kafka.transaction.GroupInputs;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;

@@ -1,14 +1,14 @@
 package io.ecstream.kafka.join;
 
 import com.google.common.collect.Multiset;
-import io.ecstream.kafka.GroupInputs;
-import io.ecstream.kafka.GroupLossDetector;
 import io.ecstream.kafka.JobTracker;
 import io.ecstream.kafka.KafkaClients;
-import io.ecstream.kafka.LossReporter;
-import io.ecstream.kafka.MarkerCheckingProducer;
-import io.ecstream.kafka.TransactionOutcomes;
-import io.ecstream.kafka.WrittenTopics;
+import io.ecstream.kafka.loss.GroupLossDetector;
+import io.ecstream.kafka.loss.LossReporter;
+import io.ecstream.kafka.transaction.GroupInputs;
+import io.ecstream.kafka.transaction.MarkerCheckingProducer;
+import io.ecstream.kafka.transaction.TransactionOutcomes;
+import io.ecstream.kafka.transaction.WrittenTopics;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;

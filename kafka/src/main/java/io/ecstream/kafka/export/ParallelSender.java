@@ -1,0 +1,78 @@
+package io.ecstream.kafka.export;
+
+import io.ecstream.kafka.KafkaClients;
+import io.ecstream.kafka.TransactionalProducer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.utils.Utils;
+
+/**
+ * Calls a producer's {@code send} on several threads, since that call limits one thread's rate. The
+ * records of a key keep their order.
+ */
+final class ParallelSender implements AutoCloseable {
+  private static final int THREAD_COUNT = 4;
+  private static final int TASK_RECORD_COUNT = 1024;
+
+  private final Producer<byte[], byte[]> producer;
+  private final int partitionCount;
+  private final int writerCount;
+  private final ExecutorService executor =
+      Executors.newFixedThreadPool(
+          THREAD_COUNT, Thread.ofPlatform().name("kafka-sender-", 0).factory());
+  private final List<TaskChain> chains =
+      Stream.generate(TaskChain::new).limit(THREAD_COUNT).toList();
+
+  /**
+   * The counts serve only to keep the threads off each other's partition locks, and to use all
+   * threads if this writer has every {@code writerCount}-th partition.
+   */
+  ParallelSender(Producer<byte[], byte[]> producer, int partitionCount, int writerCount) {
+    this.writerCount = writerCount;
+    this.producer = producer;
+    this.partitionCount = partitionCount;
+  }
+
+  void addRecord(ProducerRecord<byte[], byte[]> record) {
+    int partition = Utils.toPositive(Utils.murmur2(record.key())) % partitionCount;
+    TaskChain chain = chains.get(partition / writerCount % THREAD_COUNT);
+    chain.records.add(record);
+    if (chain.records.size() == TASK_RECORD_COUNT) {
+      chain.submitRecords();
+    }
+  }
+
+  /** Returns once the producer has accepted every added record. */
+  void awaitSends() throws InterruptedException {
+    chains.forEach(TaskChain::submitRecords);
+    for (TaskChain chain : chains) {
+      KafkaClients.awaitResult(chain.lastTask);
+    }
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+  }
+
+  /** A chain of tasks, which stops at the first failure. */
+  private final class TaskChain {
+    private List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>();
+    private CompletableFuture<?> lastTask = CompletableFuture.completedFuture(true);
+
+    void submitRecords() {
+      List<ProducerRecord<byte[], byte[]>> submitted = records;
+      records = new ArrayList<>(submitted.size());
+      lastTask =
+          lastTask.thenRunAsync(
+              () -> submitted.forEach(record -> TransactionalProducer.sendRecord(producer, record)),
+              executor);
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package io.ecstream.kafka.importer;
+
+import io.ecstream.kafka.KafkaClients;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.KafkaException;
+
+/**
+ * The hand-over from the {@link PartitionReader}s to the sending thread. Records are decoded on
+ * every core, and each reader's steps keep their order. Thread-safe.
+ */
+final class StepQueue {
+  private static final int MAX_QUEUED_BYTES = 16 << 20;
+  private static final int MAX_STEP_BYTES = 4 << 20;
+
+  /** About the heap size of a record or a step without its value. */
+  private static final int OVERHEAD_BYTES = 200;
+
+  /**
+   * Has no queue: while all its threads are busy, a reader decodes by itself. Records that wait are
+   * copied by each garbage collection, which then grows the heap.
+   */
+  private static final Executor DECODERS =
+      new ThreadPoolExecutor(
+          0,
+          Runtime.getRuntime().availableProcessors(),
+          1,
+          TimeUnit.MINUTES,
+          new SynchronousQueue<>(),
+          Thread.ofPlatform().name("kafka-decoder-", 0).daemon().factory(),
+          new ThreadPoolExecutor.CallerRunsPolicy());
+
+  /** A step that counts {@code byteCount} bytes against the queue's limit. */
+  record QueuedStep(ImportStep step, int byteCount) {}
+
+  private final StepDecoder decoder;
+  private final BlockingQueue<Future<QueuedStep>> steps = new LinkedBlockingQueue<>();
+  private final Semaphore freeBytes = new Semaphore(MAX_QUEUED_BYTES, true);
+
+  StepQueue(StepDecoder decoder) {
+    this.decoder = decoder;
+  }
+
+  void addRecords(List<ConsumerRecord<byte[], ByteBuffer>> records) throws InterruptedException {
+    int endIndex = 0;
+    while (endIndex < records.size()) {
+      int startIndex = endIndex;
+      int maxEndIndex = Math.min(records.size(), startIndex + decoder.getMaxRecordCount());
+      long byteCount = 0;
+      while (endIndex < maxEndIndex && byteCount < MAX_STEP_BYTES) {
+        byteCount += OVERHEAD_BYTES + records.get(endIndex++).serializedValueSize();
+      }
+      var stepRecords = new ArrayList<>(records.subList(startIndex, endIndex));
+      int permitCount = (int) Math.min(byteCount, MAX_QUEUED_BYTES);
+      freeBytes.acquire(permitCount);
+      steps.add(
+          CompletableFuture.supplyAsync(() -> decodeStep(stepRecords, permitCount), DECODERS));
+    }
+  }
+
+  void addStep(ImportStep step) throws InterruptedException {
+    freeBytes.acquire(OVERHEAD_BYTES);
+    steps.add(CompletableFuture.completedFuture(new QueuedStep(step, OVERHEAD_BYTES)));
+  }
+
+  void addFailure(KafkaException failure) {
+    steps.add(
+        CompletableFuture.completedFuture(new QueuedStep(ImportStep.createFailure(failure), 0)));
+  }
+
+  /** Waits up to {@code timeout} for a step, and returns all that are queued. */
+  List<Future<QueuedStep>> takeSteps(Duration timeout) throws InterruptedException {
+    List<Future<QueuedStep>> taken = new ArrayList<>();
+    Future<QueuedStep> first = steps.poll(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    if (first != null) {
+      taken.add(first);
+      steps.drainTo(taken);
+    }
+    return taken;
+  }
+
+  /** Waits until a taken step is decoded, and frees its bytes. */
+  ImportStep awaitStep(Future<QueuedStep> pending) throws InterruptedException {
+    QueuedStep queued = KafkaClients.awaitResult(pending);
+    freeBytes.release(queued.byteCount());
+    return queued.step();
+  }
+
+  /**
+   * Frees the bytes that packing saves. The limit then covers about ten times as many events, which
+   * the readers need while the sending thread checks the topic id and the job.
+   */
+  private QueuedStep decodeStep(List<ConsumerRecord<byte[], ByteBuffer>> records, int byteCount) {
+    ImportStep step = decoder.decodeRecords(records);
+    // A skipped record retains its fetched bytes.
+    int retainedByteCount =
+        step.request() == null || !step.skippedRecords().isEmpty()
+            ? byteCount
+            : Math.min(byteCount, OVERHEAD_BYTES + step.request().getByteCount());
+    freeBytes.release(byteCount - retainedByteCount);
+    return new QueuedStep(step, retainedByteCount);
+  }
+}
