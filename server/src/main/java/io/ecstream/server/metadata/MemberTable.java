@@ -68,8 +68,8 @@ public final class MemberTable {
   }
 
   /**
-   * Returns whether two nodes count as two copies of results: they are in different zones, the
-   * active members have no other zone, or they are the sinks that the operator has paired.
+   * Returns whether two nodes count as two copies of results: they are in different zones, or the
+   * active members have no other zone.
    */
   boolean areSeparateResultCopies(String firstId, String secondId) {
     Member first = findMember(firstId);
@@ -77,13 +77,20 @@ public final class MemberTable {
     if (first == null || second == null) {
       return !isNamed();
     }
-    if (first.getRole() == Member.Role.ROLE_SINK && second.getRole() == Member.Role.ROLE_SINK) {
-      return true;
-    }
     String zone = Members.getZoneOrHost(first);
     return !Members.getZoneOrHost(second).equals(zone)
         || getWitnessList().getWitnessesList().stream()
             .allMatch(witness -> witness.getZone().equals(zone));
+  }
+
+  /** The rule of the logs of 0.4.0, in which any two sinks count as separate copies. */
+  boolean areSinksOrSeparateResultCopies(String firstId, String secondId) {
+    return (isSink(firstId) && isSink(secondId)) || areSeparateResultCopies(firstId, secondId);
+  }
+
+  private boolean isSink(String nodeId) {
+    Member member = findMember(nodeId);
+    return member != null && member.getRole() == Member.Role.ROLE_SINK;
   }
 
   /** Returns the current list, which is empty unless {@link #isNamed}. */

@@ -254,7 +254,7 @@ public final class MetadataState {
     return SyncedOffsets.readOffset(getSession(nodeId), sinkPair);
   }
 
-  /** Returns whether every result below {@code offset} is consumed or synced on two hosts. */
+  /** Returns whether every result below {@code offset} is consumed or synced in two zones. */
   public boolean areResultsSafe(long offset) {
     return areResultsSafe(offset, members::areSeparateResultCopies);
   }
@@ -402,7 +402,9 @@ public final class MetadataState {
     sessions.recordSyncedOffset(sinkId, report);
     if (areResultsSafe(
         report.getCheckpoint().getNextOffset(),
-        limits.getCountsCopiesByHost() ? members::areSeparateResultCopies : (_, _) -> true)) {
+        limits.getCountsCopiesByHost()
+            ? members::areSinksOrSeparateResultCopies
+            : (_, _) -> true)) {
       modelHistory.recordCheckpoint(order.getCheckpoint(), report.getCheckpoint(), limits);
       order.advanceCheckpoint(report.getCheckpoint());
       subscriptions.expireLaggingSubscriptions(order.getCheckpoint().getNextOffset());

@@ -139,6 +139,23 @@ final class ResultBackupTest {
     assertThat(run.cluster.getNode("source-0").resultTracker.isEmpty()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void survivesTheLossOfAHostWithBothSinks(long seed) {
+    ScriptedRun run =
+        new ScriptedRun(seed, ScriptedRun.createColocatedNodes("sink-0", "sink-1"), 20_000_000);
+    run.subscriber.setReading(false);
+    long unconsumedOffset = run.getOrder().getNextOffset();
+    run.waitUntil(
+        "the release of payload whose results are not consumed",
+        () -> run.getOrder().getCheckpoint().getNextOffset() > unconsumedOffset);
+
+    run.cluster.getNodes(NodeRole.SINK).forEach(run::destroyNode);
+    run.cluster.getAllNodes().forEach(SimulatedNode::start);
+    run.finishInput();
+    run.consumeAllResults();
+  }
+
   @Test
   void stopsCopyingWhenTheSinkHasRecovered() {
     ScriptedRun run = retainResults(1, ScriptedRun.createNodes(2));

@@ -50,7 +50,13 @@ final class ScriptedRun implements ModelProducer.Listener {
             node ->
                 List.of(nodeIds).contains(node.id())
                     ? new NodeConfig(
-                        node.id(), node.role(), "shared:1", null, null, node.dataDirectory(), null)
+                        node.id(),
+                        node.role(),
+                        "shared:1",
+                        node.apiAddress(),
+                        null,
+                        node.dataDirectory(),
+                        null)
                     : node)
         .toList();
   }
