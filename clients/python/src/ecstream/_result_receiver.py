@@ -141,7 +141,7 @@ class ResultReceiver:
     def continue_after_skip(self, end_offset: int) -> None:
         """Continues after the skipped offsets at which the receiver has stopped."""
         self.request.first_offset = end_offset
-        self.request.seek = self.request.history_token.end_offset == 0
+        self.request.seek = True
         self._restart_readers()
 
     def add_sinks(self, addresses: Sequence[str], now: int) -> None:

@@ -51,6 +51,10 @@ public final class SmallCluster implements BeforeAllCallback, BeforeEachCallback
     return admin.listSubscriptions().getNextOffset();
   }
 
+  public long getBacklogBytes() throws InterruptedException {
+    return admin.listSubscriptions().getBacklogBytes();
+  }
+
   public long getPosition(String subscription) throws InterruptedException {
     return admin.listSubscriptions().getSubscriptionsList().stream()
         .filter(candidate -> candidate.getName().equals(subscription))

@@ -1,5 +1,6 @@
 package io.ecstream.launcher;
 
+import java.util.Optional;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
@@ -8,10 +9,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 
-/** Ends a wait that the full or failing disks of controllers or sources prolong. */
+/** Ends a wait that the full or failing disks of controllers or sources prolong, or lost input. */
 final class DiskCheck {
   /** A started cluster can free space by itself, by releasing the records that it has recovered. */
   private static final Duration FAILURE_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final String INPUT_LOSS_REMEDY = "ecstream cluster skip-lost";
 
   private final MonitoringClient monitoring;
   private long failureStartNanos = System.nanoTime();
@@ -27,12 +30,20 @@ final class DiskCheck {
         pendingNodes.stream()
             .filter(node -> node.role() == NodeRole.CONTROLLER && hasDiskFailure(node))
             .toList();
+    Optional<String> loss =
+        pendingNodes.stream()
+            .filter(node -> node.role() == NodeRole.SINK)
+            .map(monitoring::fetchFailure)
+            .filter(failure -> failure.contains(INPUT_LOSS_REMEDY))
+            .findFirst();
     if (!controllers.isEmpty()) {
       throwAfterTimeout(
           "the controllers %s cannot write to %s, because the disks are full or failing; free space, and repeat the command"
               .formatted(
                   controllers.stream().map(NodeConfig::id).toList(),
                   controllers.stream().map(NodeConfig::dataDirectory).toList()));
+    } else if (loss.isPresent()) {
+      throwAfterTimeout("the nodes are started, but " + loss.get().strip());
     } else if (pendingNodes.stream()
         .allMatch(node -> node.role() == NodeRole.SOURCE && hasDiskFailure(node))) {
       throwAfterTimeout(

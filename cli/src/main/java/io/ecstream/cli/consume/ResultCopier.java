@@ -1,5 +1,8 @@
 package io.ecstream.cli.consume;
 
+import java.util.function.Consumer;
+import io.ecstream.client.EventsSkippedException;
+
 import com.google.common.base.Throwables;
 import io.ecstream.cli.ProgressReporter;
 import io.ecstream.cli.csv.ResultCsvWriter;
@@ -25,6 +28,7 @@ final class ResultCopier {
 
   private final Subscriber subscriber;
   private final ResultOutput output;
+  private final Consumer<String> skipListener;
   private final Queue<ResultColumns> polledBatches = new ArrayDeque<>();
   private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
   private final ResultCsvWriter writer;
@@ -42,7 +46,9 @@ final class ResultCopier {
 
   private long commitNanos = System.nanoTime();
 
-  ResultCopier(Subscriber subscriber, ResultOutput output, ResultFormat format) {
+  /** {@code skipListener} gets the description of each range of lost events. */
+  ResultCopier(Subscriber subscriber, ResultOutput output, ResultFormat format, Consumer<String> skipListener) {
+    this.skipListener = skipListener;
     this.writer = new ResultCsvWriter(buffer, format);
     this.subscriber = subscriber;
     this.output = output;
@@ -117,7 +123,11 @@ final class ResultCopier {
   /** Replaces the buffer's content with rows below {@code endOffset}, and returns their count. */
   private int fillBuffer(long endOffset, int targetBytes) throws IOException, InterruptedException {
     if (polledBatches.isEmpty()) {
-      polledBatches.addAll(subscriber.poll(COMMIT_INTERVAL));
+      try {
+        polledBatches.addAll(subscriber.poll(COMMIT_INTERVAL));
+      } catch (EventsSkippedException e) {
+        skipListener.accept("warning: " + e.getMessage());
+      }
     }
     buffer.reset();
     int rowCount = 0;

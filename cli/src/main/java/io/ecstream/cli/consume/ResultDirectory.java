@@ -85,7 +85,7 @@ final class ResultDirectory implements ResultOutput, Closeable {
           FileChannel.open(hiddenFile, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
         ResultFileLayout layout =
             ResultFileLayout.scanFile(
-                Channels.newInputStream(channel), offset, true, state.getFormat());
+                Channels.newInputStream(channel), offset, Long.MAX_VALUE, state.getFormat());
         if (layout.hasRows() && layout.firstOffset() < offset) {
           channel.truncate(layout.committedBytes()).force(false);
         } else {

@@ -194,14 +194,13 @@ final class ResultFile implements ResultOutput, Closeable {
 
   /** Scans the file, and verifies that it can be continued at {@code position}. */
   private ResultFileLayout scanRows(long position) throws IOException {
+    long gapEndOffset = subscription.hasFilter() ? Long.MAX_VALUE : subscription.getLostEndOffset();
     ResultFileLayout layout;
     try {
       layout =
           ResultFileLayout.scanFile(
               Channels.newInputStream(channel.position(0)),
-              position,
-              subscription.hasFilter(),
-              format);
+              position, gapEndOffset, format);
     } catch (IllegalArgumentException e) {
       if (state.hasRows() && state.getFormat() == format) {
         throw saveRecentRows();
@@ -215,7 +214,7 @@ final class ResultFile implements ResultOutput, Closeable {
     if (lacksCommittedRows && state.hasRows() && expectedFileBytes < state.getEndBytes()) {
       throw saveRecentRows();
     }
-    if (lacksCommittedRows || (position < layout.firstOffset() && !subscription.hasFilter())) {
+    if (lacksCommittedRows || layout.firstOffset() > Math.max(position, gapEndOffset)) {
       throw createMismatchException(
           "it holds offsets %d to %d, but the subscription continues at offset %d"
               .formatted(layout.firstOffset(), layout.nextOffset() - 1, position));

@@ -24,11 +24,11 @@ record ResultFileLayout(
   /**
    * Scans the whole file, since only a forward scan can tell a quoted line break from a row's end.
    *
-   * @throws IllegalArgumentException if the content is not results with consecutive offsets, or
-   *     with ascending ones if {@code allowsGaps}
+   * @throws IllegalArgumentException if the content is not results with ascending offsets,
+   *     which are consecutive from {@code gapEndOffset} on
    */
   static ResultFileLayout scanFile(
-      InputStream content, long position, boolean allowsGaps, ResultFormat format)
+      InputStream content, long position, long gapEndOffset, ResultFormat format)
       throws IOException {
     byte[] expectedHeader = format.getHeaderLine().getBytes(StandardCharsets.UTF_8);
     byte[] header = content.readNBytes(expectedHeader.length);
@@ -46,7 +46,7 @@ record ResultFileLayout(
     if (mismatch >= 0) {
       throw new IllegalArgumentException("its first line is not the header of a result CSV");
     }
-    RowScanner scanner = new RowScanner(position, allowsGaps, header.length);
+    RowScanner scanner = new RowScanner(position, gapEndOffset, header.length);
     byte[] buffer = new byte[1 << 16];
     int byteCount = content.read(buffer);
     while (byteCount >= 0 && scanner.scanBytes(buffer, byteCount)) {
@@ -58,7 +58,7 @@ record ResultFileLayout(
 
   private static final class RowScanner {
     private final long position;
-    private final boolean allowsGaps;
+    private final long gapEndOffset;
     private final int headerBytes;
     private long firstOffset;
     private long nextOffset;
@@ -69,8 +69,8 @@ record ResultFileLayout(
     private boolean isInOffset = true;
     private boolean isInQuotes;
 
-    RowScanner(long position, boolean allowsGaps, int headerBytes) {
-      this.allowsGaps = allowsGaps;
+    RowScanner(long position, long gapEndOffset, int headerBytes) {
+      this.gapEndOffset = gapEndOffset;
       this.headerBytes = headerBytes;
       this.committedBytes = headerBytes;
       this.completeBytes = headerBytes;
@@ -108,7 +108,7 @@ record ResultFileLayout(
     private void endRow(long endBytes) {
       if (!hasRows()) {
         firstOffset = rowOffset;
-      } else if (allowsGaps ? rowOffset < nextOffset : rowOffset != nextOffset) {
+      } else if (rowOffset < nextOffset || rowOffset > Math.max(nextOffset, gapEndOffset)) {
         throw new IllegalArgumentException(
             "the row at byte %d does not have offset %d".formatted(completeBytes, nextOffset));
       }

@@ -262,7 +262,7 @@ class ConsumeCommandTest {
         StopSignal stopSignal = new StopSignal();
         ProgressReporter progress =
             new ProgressReporter(new PrintWriter(Writer.nullWriter()), "")) {
-      new ResultCopier(subscriber, output, ResultFormat.DEFAULT)
+      new ResultCopier(subscriber, output, ResultFormat.DEFAULT, _ -> {})
           .copyResults(firstOffset + 1, stopSignal, progress, new WaitReasons(clientConfig));
     } finally {
       nodes.resumeNodes(sinkIds);

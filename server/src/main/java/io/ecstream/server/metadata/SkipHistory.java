@@ -37,6 +37,11 @@ public final class SkipHistory {
     return skips.size();
   }
 
+  /** Returns the end of the last skipped offsets, or 0. */
+  public long getEndOffset() {
+    return skippedOffsets.isEmpty() ? 0 : skippedOffsets.span().upperEndpoint();
+  }
+
   /** Returns the response of the skip with {@code token}, if it was applied. */
   public Optional<SkipLostEventsResponse> findOutcome(long token) {
     return skips.stream()
@@ -79,13 +84,13 @@ public final class SkipHistory {
     return skips;
   }
 
-  /** Returns this history with {@code added}, and without earlier ranges that are not retained. */
+  /** Returns this history with {@code added}. Of the released ranges, it keeps only the last. */
   SkipHistory appendSkip(AppliedSkip added, long retainedOffset) {
     List<AppliedSkip> extended = new ArrayList<>();
     for (AppliedSkip skip : skips) {
       List<OffsetRange> retainedRanges =
           skip.getOutcome().getSkippedRangesList().stream()
-              .filter(range -> range.getEndOffset() > retainedOffset)
+              .filter(range -> range.getEndOffset() >= Math.min(retainedOffset + 1, getEndOffset()))
               .toList();
       AppliedSkip.Builder builder = skip.toBuilder();
       builder.getOutcomeBuilder().clearSkippedRanges().addAllSkippedRanges(retainedRanges);

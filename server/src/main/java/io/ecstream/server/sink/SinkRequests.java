@@ -1,5 +1,6 @@
 package io.ecstream.server.sink;
 
+import java.util.List;
 import io.ecstream.config.Names;
 import io.ecstream.config.SubscriptionRequests;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
@@ -38,7 +39,7 @@ public final class SinkRequests {
         state ->
             responder.respond(
                 ListSubscriptionsResponse.newBuilder()
-                    .addAllSubscriptions(state.getSubscriptions().listSubscriptions())
+                    .addAllSubscriptions(describeSubscriptions(state))
                     .setRetainedOffset(state.getSubscriptions().getRetainedOffset())
                     .setNextOffset(state.getOrder().getNextOffset())
                     .setNextBatch(state.getOrder().getNextBatch())
@@ -98,6 +99,13 @@ public final class SinkRequests {
                   DeleteProducerResponse.class,
                   responder));
     }
+  }
+
+  private static List<Subscription> describeSubscriptions(MetadataState state) {
+    long lostEndOffset = state.getSkips().getHistory().getEndOffset();
+    return state.getSubscriptions().listSubscriptions().stream()
+        .map(subscription -> subscription.toBuilder().setLostEndOffset(lostEndOffset).build())
+        .toList();
   }
 
   private static void validateOptionalName(String field, String name) {

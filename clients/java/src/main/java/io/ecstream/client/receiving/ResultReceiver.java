@@ -251,7 +251,7 @@ public final class ResultReceiver {
    * Continues at {@code endOffset}, after the skipped offsets at which the receiver has stopped.
    */
   public void continueAfterSkip(long endOffset) {
-    request.setFirstOffset(endOffset).setSeek(request.getHistoryToken().getEndOffset() == 0);
+    request.setFirstOffset(endOffset).setSeek(true);
     restartReaders();
   }
 
