@@ -9,6 +9,7 @@ from ecstream._nodes import RejectionError
 
 ERRORS = [
     ecstream.ClientError("message"),
+    ecstream.EventsSkippedError("message", first_offset=3, end_offset=5),
     ecstream.InvalidEventError("message"),
     ecstream.OffsetReleasedError("message"),
     ecstream.ProducerFencedError("producer", committed_sequence=7),

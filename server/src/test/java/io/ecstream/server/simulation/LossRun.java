@@ -75,7 +75,7 @@ final class LossRun {
   OrderedBatch commitWithoutProcessors() {
     cluster.getNodes(NodeRole.PROCESSOR).forEach(SimulatedNode::crash);
     runForMillis(1500);
-    return getOrder().getBatch(getOrder().getNextBatch() - 5);
+    return findMicroBatch(getOrder().getNextBatch() - 5);
   }
 
   /**
@@ -89,7 +89,7 @@ final class LossRun {
     listMembers().forEach(SimulatedNode::crash);
     runForMillis(100);
     controllers.forEach(controller -> controller.setMessageFilter(message -> message));
-    return getOrder().getBatch(getOrder().getCheckpoint().getNextBatch() + 5);
+    return findMicroBatch(getOrder().getCheckpoint().getNextBatch() + 5);
   }
 
   /** Returns the nodes whose disks have the record of {@code entry}, holders or not. */
@@ -143,6 +143,13 @@ final class LossRun {
     Proposal proposal =
         Protobufs.parseMessage(Proposal.parser(), message.getPropose().getProposal());
     return proposal.getNodeId().startsWith("sink") ? NodeMessage.getDefaultInstance() : message;
+  }
+
+  /** Returns the first entry from {@code firstBatch} on that is no change of the model. */
+  OrderedBatch findMicroBatch(long firstBatch) {
+    waitUntil("a commit", () -> getOrder().getNextBatch() > firstBatch);
+    OrderedBatch entry = getOrder().getBatch(firstBatch);
+    return entry.hasRecord() ? entry : findMicroBatch(firstBatch + 1);
   }
 
   void runForMillis(long durationMillis) {

@@ -85,6 +85,7 @@ final class SkipChecker {
     if (!includesDependentEvents) {
       assertThat(skipped).noneMatch(withInput::contains);
     }
+    run.waitUntil("the copy of the marks", () -> !marksByBatch.isEmpty());
     recordUntrainedBatches(response, marksByBatch);
     return response;
   }

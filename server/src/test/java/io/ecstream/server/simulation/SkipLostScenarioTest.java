@@ -1,5 +1,10 @@
 package io.ecstream.server.simulation;
 
+import io.ecstream.server.wire.OrderedBatch;
+import io.ecstream.protocol.v1.Coefficients;
+import io.ecstream.protocol.v1.ImportModelRequest;
+import io.ecstream.protocol.v1.ImportModelResponse;
+import io.ecstream.server.sink.SinkRole;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.config.NodeRole;
@@ -18,6 +23,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Seeded losses of input, each followed by a skip, restarts and the return of an earlier disk. */
 final class SkipLostScenarioTest {
   private static final int SEED_COUNT = Integer.getInteger("skip.seed.count", 32);
+  private static final int IMPORT_COUNT = 20;
   private static final List<Loss> LOSSES = List.of(Loss.values());
   private static final List<Plan> PLANS = List.of(Plan.values());
 
@@ -45,6 +51,9 @@ final class SkipLostScenarioTest {
     LossRun run = new LossRun(seed, plan, random.nextInt(2, 4), random.nextInt(1, 4));
     SkipChecker checker = new SkipChecker(run);
     RecordingSubscriber running = new RecordingSubscriber(run.cluster, LossRun.SUBSCRIPTION);
+    if (seed / (LOSSES.size() * PLANS.size()) % 2 == 1) {
+      importModels(run.cluster, 1);
+    }
     run.runForMillis(random.nextLong(500));
 
     Map<SimulatedNode, SimulatedDisk> disks = destroyInput(run, loss);
@@ -80,6 +89,20 @@ final class SkipLostScenarioTest {
     assertThat(run.listMembers()).allMatch(node -> node.payloadTracker.isEmpty());
   }
 
+  /** Puts changes among the lost entries. Calls to a sink that is down are not repeated. */
+  private static void importModels(SimulatedCluster cluster, int importToken) {
+    ImportModelRequest request =
+        ImportModelRequest.newBuilder()
+            .setImportToken(importToken)
+            .setCoefficients(Coefficients.newBuilder().addAllWeights(cluster.random.doubles(cluster.config.job().getFeatureCount()).boxed().toList()))
+            .build();
+    ClientCall<ImportModelResponse> call = new ClientCall<>(cluster, cluster.pickNode(NodeRole.SINK), _ -> {}, _ -> {});
+    call.sendToServer(SinkRole.class, role -> role.getChangeRequests().importModel(request, call));
+    if (importToken < IMPORT_COUNT) {
+      cluster.scheduler.schedule(cluster.random.nextLong(300_000_000), () -> importModels(cluster, importToken + 1));
+    }
+  }
+
   private static Map<SimulatedNode, SimulatedDisk> destroyInput(LossRun run, Loss loss) {
     if (loss == Loss.BACKLOG) {
       return run.destroyNodes(run.listCopies(run.commitWithoutProcessors()));
@@ -87,13 +110,12 @@ final class SkipLostScenarioTest {
     if (loss == Loss.STORED_RESULTS) {
       return run.destroyNodes(run.listCopies(run.storeResultsWithoutCheckpoint()));
     }
-    long batch = run.getOrder().getNextBatch();
-    run.waitUntil("a commit", () -> run.getOrder().getNextBatch() > batch);
+    OrderedBatch entry = run.findMicroBatch(run.getOrder().getNextBatch());
     run.cluster.scheduler.runFor(Duration.ofNanos(run.cluster.random.nextLong(3_000_000)));
     if (loss == Loss.POWER_LOSS) {
       run.listMembers().forEach(SimulatedNode::crash);
     }
-    return run.destroyNodes(run.listCopies(run.getOrder().getBatch(batch)));
+    return run.destroyNodes(run.listCopies(entry));
   }
 
   /**
