@@ -1,16 +1,16 @@
 package io.ecstream.cli;
 
-import io.ecstream.config.ClusterConfig;
-import java.time.Duration;
-import java.util.List;
-import io.ecstream.config.NodeConfig;
-import io.ecstream.config.NodeRole;
+import static org.awaitility.Awaitility.await;
+
 import io.ecstream.client.Event;
 import io.ecstream.client.Producer;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeConfig;
+import io.ecstream.config.NodeRole;
 import io.ecstream.launcher.LocalCluster;
+import java.time.Duration;
+import java.util.List;
 import org.apache.commons.io.file.PathUtils;
-
-import static org.awaitility.Awaitility.await;
 
 /** Makes a real cluster lose every copy of some events. */
 public final class LostInput {
@@ -20,7 +20,8 @@ public final class LostInput {
    * Sends {@code events} while the processors are down, empties the directories of all sources and
    * sinks, and leaves those nodes stopped. Every earlier result must have been consumed.
    */
-  public static void loseEvents(SmallCluster small, String producerId, List<Event> events) throws Exception {
+  public static void loseEvents(SmallCluster small, String producerId, List<Event> events)
+      throws Exception {
     LocalCluster cluster = small.getCluster();
     ClusterConfig config = cluster.getConfig();
     await().atMost(Duration.ofMinutes(1)).until(() -> small.getBacklogBytes() == 0);

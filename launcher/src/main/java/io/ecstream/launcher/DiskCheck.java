@@ -1,6 +1,5 @@
 package io.ecstream.launcher;
 
-import java.util.Optional;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
@@ -8,6 +7,7 @@ import io.ecstream.server.node.NodeMain;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /** Ends a wait that the full or failing disks of controllers or sources prolong, or lost input. */
 final class DiskCheck {

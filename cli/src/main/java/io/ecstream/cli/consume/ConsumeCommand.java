@@ -179,7 +179,8 @@ public final class ConsumeCommand implements Callable<Integer> {
                 "Subscription '%s' continues at offset %s.%n",
                 subscription.getName(), subscription.getPosition());
       }
-      new ResultCopier(reader.subscriber(), output, getFormat(), getErrors()::println).copyResults(getEndOffset(), stopSignal, progress, waits);
+      new ResultCopier(reader.subscriber(), output, getFormat(), getErrors()::println)
+          .copyResults(getEndOffset(), stopSignal, progress, waits);
     }
 
     private long getEndOffset() {

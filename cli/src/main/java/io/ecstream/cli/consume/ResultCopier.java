@@ -1,12 +1,10 @@
 package io.ecstream.cli.consume;
 
-import java.util.function.Consumer;
-import io.ecstream.client.EventsSkippedException;
-
 import com.google.common.base.Throwables;
 import io.ecstream.cli.ProgressReporter;
 import io.ecstream.cli.csv.ResultCsvWriter;
 import io.ecstream.cli.csv.ResultFormat;
+import io.ecstream.client.EventsSkippedException;
 import io.ecstream.client.ResultColumns;
 import io.ecstream.client.Subscriber;
 import io.ecstream.client.UnknownOutcomeException;
@@ -20,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
 
 /** Writes a subscriber's results, and commits only those whose delivery the output confirms. */
 final class ResultCopier {
@@ -47,7 +46,11 @@ final class ResultCopier {
   private long commitNanos = System.nanoTime();
 
   /** {@code skipListener} gets the description of each range of lost events. */
-  ResultCopier(Subscriber subscriber, ResultOutput output, ResultFormat format, Consumer<String> skipListener) {
+  ResultCopier(
+      Subscriber subscriber,
+      ResultOutput output,
+      ResultFormat format,
+      Consumer<String> skipListener) {
     this.skipListener = skipListener;
     this.writer = new ResultCsvWriter(buffer, format);
     this.subscriber = subscriber;

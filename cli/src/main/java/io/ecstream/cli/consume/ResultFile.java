@@ -199,8 +199,7 @@ final class ResultFile implements ResultOutput, Closeable {
     try {
       layout =
           ResultFileLayout.scanFile(
-              Channels.newInputStream(channel.position(0)),
-              position, gapEndOffset, format);
+              Channels.newInputStream(channel.position(0)), position, gapEndOffset, format);
     } catch (IllegalArgumentException e) {
       if (state.hasRows() && state.getFormat() == format) {
         throw saveRecentRows();

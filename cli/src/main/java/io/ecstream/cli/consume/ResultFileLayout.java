@@ -24,8 +24,8 @@ record ResultFileLayout(
   /**
    * Scans the whole file, since only a forward scan can tell a quoted line break from a row's end.
    *
-   * @throws IllegalArgumentException if the content is not results with ascending offsets,
-   *     which are consecutive from {@code gapEndOffset} on
+   * @throws IllegalArgumentException if the content is not results with ascending offsets, which
+   *     are consecutive from {@code gapEndOffset} on
    */
   static ResultFileLayout scanFile(
       InputStream content, long position, long gapEndOffset, ResultFormat format)

@@ -1,11 +1,5 @@
 package io.ecstream.cli.cluster;
 
-import java.nio.file.Files;
-import java.util.List;
-import java.util.Objects;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static io.ecstream.cli.CommandResult.runForFailure;
 import static io.ecstream.cli.CommandResult.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,10 +9,18 @@ import io.ecstream.cli.LostInput;
 import io.ecstream.cli.SmallCluster;
 import io.ecstream.client.Event;
 import io.ecstream.client.Producer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
-/** The commands before and after {@code cluster skip-lost}, on a cluster that has lost two events. */
+/**
+ * The commands before and after {@code cluster skip-lost}, on a cluster that has lost two events.
+ */
 @Timeout(300)
 class SkipLostCommandTest {
   @RegisterExtension final SmallCluster small = new SmallCluster();
@@ -37,8 +39,10 @@ class SkipLostCommandTest {
     String loss = "the input of the events at offsets 1 to 1 is lost";
     assertThat(runForFailure("cluster", "start", clusterDirectory)).contains(loss);
     assertThat(runForFailure(consume)).contains("DATA_LOSS", loss);
-    assertThat(runForFailure("model", "export", small.getConfigOption())).contains("DATA_LOSS", loss);
-    assertThat(runSuccessfully("cluster", "skip-lost", clusterDirectory, "--dry-run").output()).isEqualTo("1-2\n");
+    assertThat(runForFailure("model", "export", small.getConfigOption()))
+        .contains("DATA_LOSS", loss);
+    assertThat(runSuccessfully("cluster", "skip-lost", clusterDirectory, "--dry-run").output())
+        .isEqualTo("1-2\n");
 
     CommandResult skip = runSuccessfully("cluster", "skip-lost", clusterDirectory);
 
@@ -50,7 +54,10 @@ class SkipLostCommandTest {
     // The second run continues a file that has a gap.
     sendEvent(4);
     assertThat(runSuccessfully(consume).errors()).doesNotContain("skipped");
-    assertThat(Files.readAllLines(output).stream().skip(1).map(row -> row.substring(0, row.lastIndexOf(",1,"))))
+    assertThat(
+            Files.readAllLines(output).stream()
+                .skip(1)
+                .map(row -> row.substring(0, row.lastIndexOf(",1,"))))
         .containsExactly("0,0,0,a,0", "3,3,1,a,3", "4,4,2,a,4");
   }
 

@@ -120,7 +120,8 @@ final class ExportRun implements AutoCloseable {
             check.createResultHeaders(services.positionTopic()),
             endOffset,
             selection::includesResult,
-            _ -> false);
+            _ -> false,
+            listener::onSkip);
     long nextOffset = subscriber.getNextOffset();
     long committedOffset = -1;
     boolean isReadable = KafkaClients.hasReadPermission(services.admin(), options.topic());

@@ -176,7 +176,8 @@ public final class KafkaExporter implements AutoCloseable {
                 List.of(),
                 Long.MAX_VALUE,
                 ResultRecords.Filter.ALL,
-                _ -> false)
+                _ -> false,
+                _ -> {})
             .pollRecords(PREPARATION_POLL_TIMEOUT);
       } catch (ClientException _) {
         // Another process has released the results, or the run reports the problem.

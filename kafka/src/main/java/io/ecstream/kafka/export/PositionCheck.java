@@ -2,6 +2,7 @@ package io.ecstream.kafka.export;
 
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.ClientException;
+import io.ecstream.client.EventsSkippedException;
 import io.ecstream.client.ResultColumns;
 import io.ecstream.client.Subscriber;
 import io.ecstream.config.SubscriptionRequests;
@@ -196,6 +197,8 @@ record PositionCheck(
           return ResultJson.encodeResult(batches.getFirst().getResult(0));
         }
       }
+      return null;
+    } catch (EventsSkippedException _) {
       return null;
     }
   }

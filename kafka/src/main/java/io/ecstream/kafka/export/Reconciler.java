@@ -149,7 +149,13 @@ final class Reconciler {
 
   private ResultRecords createRecords(Subscriber subscriber, Predicate<byte[]> isSkipped) {
     return new ResultRecords(
-        subscriber, topic, resultHeaders, endOffset, ResultRecords.Filter.ALL, isSkipped);
+        subscriber,
+        topic,
+        resultHeaders,
+        endOffset,
+        ResultRecords.Filter.ALL,
+        isSkipped,
+        services.listener()::onSkip);
   }
 
   /** Returns the last result, as the value of a position. */

@@ -2,6 +2,7 @@ package io.ecstream.kafka.export;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.ecstream.client.EventsSkippedException;
 import io.ecstream.client.Result;
 import io.ecstream.client.ResultColumns;
 import io.ecstream.client.Subscriber;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.header.Header;
@@ -40,19 +42,25 @@ final class ResultRecords {
   private final Filter filter;
   private final long endOffset;
   private final Predicate<byte[]> isSkipped;
+  private final Consumer<String> lossListener;
   private final Queue<ResultColumns> polledBatches = new ArrayDeque<>();
   private final Queue<Future<List<ProducerRecord<byte[], byte[]>>>> encodedBatches =
       new ArrayDeque<>();
   private Iterator<ProducerRecord<byte[], byte[]>> records = Collections.emptyIterator();
 
-  /** {@code isSkipped} gets the value of each record once, in order, on the caller's thread. */
+  /**
+   * {@code isSkipped} gets the value of each record once, in order, on the caller's thread. {@code
+   * lossListener} gets the description of each range of events that the cluster has given up.
+   */
   ResultRecords(
       Subscriber subscriber,
       String topic,
       List<Header> headers,
       long endOffset,
       Filter filter,
-      Predicate<byte[]> isSkipped) {
+      Predicate<byte[]> isSkipped,
+      Consumer<String> lossListener) {
+    this.lossListener = lossListener;
     this.subscriber = subscriber;
     this.topic = topic;
     this.headers = headers;
@@ -65,7 +73,7 @@ final class ResultRecords {
   boolean pollRecords(Duration timeout) throws InterruptedException {
     while (!records.hasNext()) {
       if (polledBatches.isEmpty() && hasUnpolledResults()) {
-        subscriber.poll(encodedBatches.isEmpty() ? timeout : Duration.ZERO).forEach(this::addBatch);
+        pollSubscriber(encodedBatches.isEmpty() ? timeout : Duration.ZERO);
       }
       while (!polledBatches.isEmpty() && encodedBatches.size() < MAX_ENCODED_BATCH_COUNT) {
         ResultColumns batch = polledBatches.remove();
@@ -91,6 +99,14 @@ final class ResultRecords {
         && polledBatches.isEmpty()
         && encodedBatches.isEmpty()
         && !records.hasNext();
+  }
+
+  private void pollSubscriber(Duration timeout) throws InterruptedException {
+    try {
+      subscriber.poll(timeout).forEach(this::addBatch);
+    } catch (EventsSkippedException e) {
+      lossListener.accept(String.valueOf(e.getMessage()));
+    }
   }
 
   private boolean hasUnpolledResults() {

@@ -71,6 +71,20 @@ public final class SkipHistory {
     return skips.stream().skip(skipCount).anyMatch(skip -> changesResults(skip, endOffset));
   }
 
+  /**
+   * Returns whether the results of a skip first differ at or after one offset, and below another.
+   */
+  public boolean divergesBetween(long startOffset, long endOffset) {
+    return skips.stream()
+        .anyMatch(skip -> changesResults(skip, endOffset) && !changesResults(skip, startOffset));
+  }
+
+  /** Returns whether every offset from {@code startOffset} up to {@code endOffset} is skipped. */
+  public boolean containsOffsets(long startOffset, long endOffset) {
+    return startOffset < endOffset
+        && skippedOffsets.encloses(Range.closedOpen(startOffset, endOffset));
+  }
+
   /** Combines {@code token} with that of each skip that changes results below {@code endOffset}. */
   long extendToken(long token, long endOffset) {
     long extended = token;

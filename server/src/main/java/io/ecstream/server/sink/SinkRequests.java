@@ -1,6 +1,5 @@
 package io.ecstream.server.sink;
 
-import java.util.List;
 import io.ecstream.config.Names;
 import io.ecstream.config.SubscriptionRequests;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
@@ -21,6 +20,7 @@ import io.ecstream.server.metadata.SubscriptionState;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Responder;
 import io.ecstream.server.wire.Command;
+import java.util.List;
 import java.util.Optional;
 
 /** The calls that manage subscriptions and producer ids. Every method runs on the role thread. */

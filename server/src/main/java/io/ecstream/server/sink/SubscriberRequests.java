@@ -9,6 +9,7 @@ import io.ecstream.protocol.v1.Subscription;
 import io.ecstream.server.admin.CallGate;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.Outcome;
+import io.ecstream.server.metadata.SkipHistory;
 import io.ecstream.server.metadata.SubscriptionErrors;
 import io.ecstream.server.metadata.SubscriptionState;
 import io.ecstream.server.results.ResultServer;
@@ -127,13 +128,18 @@ public final class SubscriberRequests {
   /**
    * Verifies that a client which continues at {@code offset} has read this history's results from
    * the position on. The subscription's last commit and the valid {@code token} each prove that up
-   * to their offset. Beyond both, it holds unless a restore may have replaced results there.
+   * to their offset. Beyond both, it holds unless a restore or a skip of lost input may have
+   * replaced results there.
    */
   private Status validateSkippedResults(
       SubscriptionState subscription, long offset, HistoryToken token) {
     long position = subscription.getPosition();
     long verifiedOffset = Math.max(position - subscription.getSkippedCount(), token.getEndOffset());
-    if (offset <= position || !replica.getState().mayBeRestoredBetween(verifiedOffset, offset)) {
+    SkipHistory skips = replica.getState().getSkips().getHistory();
+    boolean mayBeReplaced =
+        replica.getState().mayBeRestoredBetween(verifiedOffset, offset)
+            || skips.divergesBetween(verifiedOffset, offset);
+    if (offset <= position || !mayBeReplaced || skips.containsOffsets(verifiedOffset, offset)) {
       return Status.OK;
     }
     return Status.INVALID_ARGUMENT.withDescription(
@@ -150,7 +156,7 @@ public final class SubscriberRequests {
       return Status.OK;
     }
     return Status.INVALID_ARGUMENT.withDescription(
-        "the cluster cannot confirm that its results below offset %d are those that history_token names, as after it was restored from a backup; discard the stored results past the subscription's position, and open it at that position"
+        "the cluster cannot confirm that its results below offset %d are those that history_token names, as after it was restored from a backup or skipped lost input; discard the stored results past the subscription's position, and open it at that position"
             .formatted(token.getEndOffset()));
   }
 

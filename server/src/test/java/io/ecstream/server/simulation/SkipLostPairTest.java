@@ -1,15 +1,16 @@
 package io.ecstream.server.simulation;
 
-import java.util.ArrayList;
-import org.junit.jupiter.params.provider.EnumSource;
-import java.util.List;
-import io.ecstream.server.wire.NodeMessage;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.ecstream.config.NodeRole;
-import io.ecstream.server.wire.OrderedBatch;
-import org.junit.jupiter.params.ParameterizedTest;
 import io.ecstream.core.plan.Plan;
 import io.ecstream.protocol.v1.SkipLostEventsResponse;
-import static org.assertj.core.api.Assertions.assertThat;
+import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.server.wire.OrderedBatch;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Input is lost after another sink pair has applied its update, and has scored later events. */
 final class SkipLostPairTest {
@@ -30,7 +31,8 @@ final class SkipLostPairTest {
     for (SimulatedNode processor : run.cluster.getNodes(NodeRole.PROCESSOR)) {
       processor.setMessageFilter(
           message ->
-              message.getPieces().getPiecesList().stream().anyMatch(piece -> piece.getBatch() == entry.getBatch())
+              message.getPieces().getPiecesList().stream()
+                      .anyMatch(piece -> piece.getBatch() == entry.getBatch())
                   ? NodeMessage.getDefaultInstance()
                   : message);
     }

@@ -1,14 +1,14 @@
 package io.ecstream.server.simulation;
 
-import io.ecstream.server.wire.OrderedBatch;
-import io.ecstream.protocol.v1.Coefficients;
-import io.ecstream.protocol.v1.ImportModelRequest;
-import io.ecstream.protocol.v1.ImportModelResponse;
-import io.ecstream.server.sink.SinkRole;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.config.NodeRole;
 import io.ecstream.core.plan.Plan;
+import io.ecstream.protocol.v1.Coefficients;
+import io.ecstream.protocol.v1.ImportModelRequest;
+import io.ecstream.protocol.v1.ImportModelResponse;
+import io.ecstream.server.sink.SinkRole;
+import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.SinkPairState;
 import java.time.Duration;
 import java.util.List;
@@ -94,12 +94,21 @@ final class SkipLostScenarioTest {
     ImportModelRequest request =
         ImportModelRequest.newBuilder()
             .setImportToken(importToken)
-            .setCoefficients(Coefficients.newBuilder().addAllWeights(cluster.random.doubles(cluster.config.job().getFeatureCount()).boxed().toList()))
+            .setCoefficients(
+                Coefficients.newBuilder()
+                    .addAllWeights(
+                        cluster
+                            .random
+                            .doubles(cluster.config.job().getFeatureCount())
+                            .boxed()
+                            .toList()))
             .build();
-    ClientCall<ImportModelResponse> call = new ClientCall<>(cluster, cluster.pickNode(NodeRole.SINK), _ -> {}, _ -> {});
+    ClientCall<ImportModelResponse> call =
+        new ClientCall<>(cluster, cluster.pickNode(NodeRole.SINK), _ -> {}, _ -> {});
     call.sendToServer(SinkRole.class, role -> role.getChangeRequests().importModel(request, call));
     if (importToken < IMPORT_COUNT) {
-      cluster.scheduler.schedule(cluster.random.nextLong(300_000_000), () -> importModels(cluster, importToken + 1));
+      cluster.scheduler.schedule(
+          cluster.random.nextLong(300_000_000), () -> importModels(cluster, importToken + 1));
     }
   }
 

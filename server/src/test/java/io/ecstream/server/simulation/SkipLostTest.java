@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.config.NodeRole;
 import io.ecstream.core.plan.Plan;
+import io.ecstream.protocol.v1.CommitPositionRequest;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
 import io.ecstream.protocol.v1.ExportModelRequest;
 import io.ecstream.protocol.v1.ExportModelResponse;
@@ -14,6 +15,7 @@ import io.ecstream.protocol.v1.StreamFilter;
 import io.ecstream.protocol.v1.Subscription;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.runtime.Protobufs;
+import io.ecstream.server.sink.ClientConnection;
 import io.ecstream.server.sink.SinkRole;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.OrderedBatch;
@@ -122,9 +124,10 @@ final class SkipLostTest {
   }
 
   @Test
-  void aClientThatKnowsNoSkipsFailsAtTheFirstOne() {
+  void aClientThatKnowsNoSkipsFailsAtEachOneAndCanOpenOnlyDirectlyAfterIt() {
     var _ = loseBacklog();
-    OffsetRange range = checker.skipLostEvents(false).getSkippedRanges(0);
+    SkipLostEventsResponse response = checker.skipLostEvents(false);
+    OffsetRange range = response.getSkippedRanges(0);
     run.runForMillis(1000);
 
     Status status = SinkReader.readUntilError(run.cluster, sink, LossRun.SUBSCRIPTION, 0);
@@ -134,6 +137,27 @@ final class SkipLostTest {
         .startsWith(
             "offsets %d-%d are skipped"
                 .formatted(range.getFirstOffset(), range.getEndOffset() - 1));
+    CommitPositionRequest commit =
+        CommitPositionRequest.newBuilder()
+            .setSubscription(LossRun.SUBSCRIPTION)
+            .setNextOffset(range.getFirstOffset())
+            .build();
+    run.<Subscription>callSink(
+        sink,
+        (role, call) ->
+            role.getSubscriberRequests().commitPosition(commit, new ClientConnection(), call));
+    assertThat(
+            SinkReader.readUntilError(run.cluster, sink, LossRun.SUBSCRIPTION, range.getEndOffset())
+                .getDescription())
+        .contains("are skipped")
+        .isNotEqualTo(status.getDescription());
+    // Without a token, the client may have read the results below this offset before the loss.
+    long laterOffset = response.getSkippedRangesList().getLast().getEndOffset();
+    assertThat(response.getFirstChangedOffset()).isLessThan(laterOffset);
+    assertThat(
+            SinkReader.readUntilError(run.cluster, sink, LossRun.SUBSCRIPTION, laterOffset)
+                .getCode())
+        .isEqualTo(Status.Code.INVALID_ARGUMENT);
   }
 
   @Test
