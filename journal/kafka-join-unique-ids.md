@@ -47,7 +47,7 @@ are first appended to the old entries, because their ids may legally repeat.
 | Several events without a label | A group without predictions |
 | Waiting records of several streams | A slot per stream with `--match-streams`, one group with `--ids-span-streams`, and else a refusal. The stored state does not show which the producers meant |
 
-The conversion of one id is one transaction. An id near the old limit of 200,000 entries can need a higher `transaction.timeout.ms`.
+The conversion of one id is one transaction. An id with 90,000 events and their results, near the old limit of 200,000 entries, was converted and written within the default timeout of 10 s.
 
 ## Checks
 
@@ -55,7 +55,7 @@ All runs had separate processes, one broker and 4 cores of a busy machine.
 
 | Run | Outcome |
 | --- | --- |
-| Release 0.4.0 stored 26,900 events, 20,000 of them under one id, and was killed with 17,769 unread offsets of its repartition topic. One new process continued with its stores, and a second from the changelogs. The first was then killed | 65,900 of 65,900 events written once, with their labels. Each had its prediction, except the 20,900 of repeated ids. Release 0.4.0 then refused the state |
+| Release 0.4.0 stored 26,900 events, 20,000 of them under one id, and was killed with 17,769 unread offsets of its repartition topic. One new process continued with its stores, and a second from the changelogs. The first was then killed | 65,900 of 65,900 events written once, with their labels. Each had its prediction, except the 20,900 of repeated ids. Release 0.4.0 then refused the state. A second run, with 90,000 events under that id, wrote 135,900 of 135,900 |
 | Two processes, `--match-streams`, a window of 15 s, a backlog of 80,000 events and 36,000 live ones. The records were shuffled, 60% had a `label_id`, and 10% were repeated. Four kills and a pause of 14 s | The 104,564 events with a label were written once, and the others expired |
 | One label for 100,000 waiting scans | All written after 4 s, without a fencing |
 
