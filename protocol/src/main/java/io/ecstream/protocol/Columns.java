@@ -8,6 +8,7 @@ import io.ecstream.protocol.v1.ResultBatch;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -115,6 +116,22 @@ public final class Columns {
                 parts, EventColumns::getServedPredictions, NO_SERVED_PREDICTION))
         .setFeatures(concatenateColumn(parts, EventColumns::getFeatures))
         .build();
+  }
+
+  /** Returns {@code events} without {@code rows}. */
+  public static EventColumns removeRows(EventColumns events, BitSet rows) {
+    int rowCount = countEvents(events);
+    if (rows.isEmpty()) {
+      return events;
+    }
+    List<EventColumns> parts = new ArrayList<>(List.of(sliceEvents(events, 0, 0)));
+    for (int start = rows.nextClearBit(0); start < rowCount; ) {
+      int nextRow = rows.nextSetBit(start);
+      int end = nextRow < 0 ? rowCount : Math.min(nextRow, rowCount);
+      parts.add(sliceEvents(events, start, end - start));
+      start = rows.nextClearBit(end);
+    }
+    return concatenateEvents(parts);
   }
 
   /** Returns {@code batch} without its results below {@code firstOffset}. */

@@ -168,7 +168,7 @@ public final class EventCsvReader implements Closeable {
         return null;
       }
       ParsedBlock block = parser.parseBlock(rows);
-      EventColumns events = RowSequencer.removeRows(block.events(), block.emptyRows());
+      EventColumns events = Columns.removeRows(block.events(), block.emptyRows());
       if (Columns.countEvents(events) > 0) {
         return events;
       }
@@ -315,11 +315,6 @@ public final class EventCsvReader implements Closeable {
   /** Returns whether a row of empty values has been returned or skipped. */
   public boolean hasEmptyRows() {
     return sequencer.hasEmptyRows();
-  }
-
-  /** Like {@link #getFirstEmptyRowIndex}, for the second event that is no such row. */
-  public long getSecondNonemptyIndex() {
-    return sequencer.getSecondNonemptyIndex();
   }
 
   /** At the end of the input, returns whether a process may still append to it. May take 2 s. */

@@ -8,9 +8,7 @@ import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -23,11 +21,9 @@ final class RowSequencer {
   private final TotalsSumCheck sumCheck;
   private long eventCount;
   private long skippedRowCount;
-  private long nonemptyEventCount;
   private long nonemptyEndIndex;
   private long lastRunStartIndex;
   private long firstEmptyRowIndex = Long.MAX_VALUE;
-  private long secondNonemptyIndex = Long.MAX_VALUE;
 
   RowSequencer(CsvHeader header, int idColumn, CommittedPrefix prefix, TotalsSumCheck sumCheck) {
     this.header = header;
@@ -36,28 +32,8 @@ final class RowSequencer {
     this.sumCheck = sumCheck;
   }
 
-  /** Returns {@code events} without {@code rows}. */
-  static EventColumns removeRows(EventColumns events, BitSet rows) {
-    int rowCount = Columns.countEvents(events);
-    if (rows.isEmpty()) {
-      return events;
-    }
-    List<EventColumns> parts = new ArrayList<>(List.of(Columns.sliceEvents(events, 0, 0)));
-    for (int start = rows.nextClearBit(0); start < rowCount; ) {
-      int nextRow = rows.nextSetBit(start);
-      int end = nextRow < 0 ? rowCount : Math.min(nextRow, rowCount);
-      parts.add(Columns.sliceEvents(events, start, end - start));
-      start = rows.nextClearBit(end);
-    }
-    return Columns.concatenateEvents(parts);
-  }
-
   long getFirstEmptyRowIndex() {
     return firstEmptyRowIndex;
-  }
-
-  long getSecondNonemptyIndex() {
-    return secondNonemptyIndex;
   }
 
   long getEventCount() {
@@ -138,13 +114,10 @@ final class RowSequencer {
       } else {
         lastRunStartIndex = nonemptyEndIndex;
         nonemptyEndIndex = eventCount + 1;
-        if (++nonemptyEventCount == 2) {
-          secondNonemptyIndex = eventCount;
-        }
       }
       eventCount++;
     }
-    return removeRows(
+    return Columns.removeRows(
         block.events().toBuilder().setEventIds(ByteString.copyFrom(eventIds.flip())).build(),
         skippedRows);
   }

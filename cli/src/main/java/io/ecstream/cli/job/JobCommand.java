@@ -4,11 +4,9 @@ import io.ecstream.cli.ConfigOption;
 import io.ecstream.cli.StandardOutput;
 import io.ecstream.cli.csv.CsvOptions;
 import io.ecstream.cli.csv.InputSource;
-import io.ecstream.cli.producer.LegacyInputMarker;
 import io.ecstream.client.AdminClient;
 import io.ecstream.config.JobFile;
 import io.ecstream.core.model.Job;
-import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.protocol.v1.ChangeResponse;
 import io.ecstream.protocol.v1.JobFileResponse;
 import java.io.IOException;
@@ -98,7 +96,6 @@ public final class JobCommand {
                 .formatted(
                     jobFile, difference.listRemovedFeatures(), difference.listAddedFeatures()));
       }
-      LegacyInputMarker.commitIfNeeded(admin, ClientConfigs.createAdmin(configOption.readConfig()));
       ChangeResponse response = admin.updateJob(JobFile.format(job), latest.getJobEpoch());
       StandardOutput.writeChange(response.getBatch(), response.getFirstOffset());
       for (String note : difference.listNotes(latest.getJobEpoch())) {

@@ -1,6 +1,5 @@
 package io.ecstream.cli.produce;
 
-import com.google.protobuf.ByteString;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
 import java.nio.ByteBuffer;
@@ -57,25 +56,6 @@ record EventChecksums(long sum, long weightedSum) {
     return hashes;
   }
 
-  /** Like {@link #hashEvents}, for only the stream and id. */
-  static long[] hashIds(EventColumns events) {
-    ByteString labels = ByteString.copyFrom(new byte[events.getLabels().size()]);
-    return hashEvents(
-        events.toBuilder().setLabels(labels).clearSampleWeights().clearFeatures().build());
-  }
-
-  /** Like {@link #hashEvents}, for only the features. */
-  static long[] hashFeatures(EventColumns events) {
-    long[] hashes = new long[Columns.countEvents(events)];
-    LongBuffer features = Columns.viewColumn(events.getFeatures()).asLongBuffer();
-    long[] rowFeatures = new long[features.remaining() / hashes.length];
-    for (int row = 0; row < hashes.length; row++) {
-      features.get(rowFeatures);
-      hashes[row] = finishHash(mixValues(1, rowFeatures));
-    }
-    return hashes;
-  }
-
   /** Returns the index of the event that differs, if only one of {@code eventCount} does. */
   OptionalLong findChangedIndex(EventChecksums other, long eventCount) {
     long difference = sum - other.sum;
@@ -101,11 +81,11 @@ record EventChecksums(long sum, long weightedSum) {
     return state;
   }
 
-  static long finishHash(long state) {
+  private static long finishHash(long state) {
     return state * MULTIPLIER;
   }
 
-  static long mixValue(long state, long value) {
+  private static long mixValue(long state, long value) {
     return Long.rotateLeft((state ^ value) * MULTIPLIER, 29);
   }
 }

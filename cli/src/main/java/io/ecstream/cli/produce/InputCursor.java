@@ -1,41 +1,55 @@
 package io.ecstream.cli.produce;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.cli.csv.CommittedPrefix;
+import io.ecstream.cli.index.InputProgress;
+import io.ecstream.client.Producer;
 import io.ecstream.client.ProducerInspector.CommittedState;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The producer cursor that describes the first events of an input. Big-endian:
+ * The producer cursor that describes the first rows of an input, skipped ones included. Big-endian:
  *
  * <pre>
- * int8      format version, 9
+ * int8      format version, 15
  * int64     emptyRows.start + 1; 0 stands for the committed sequence
  * int8      emptyRows.hasEvents
  * byte[15]  zeros, not read
- * byte[16]  prefixHash
+ * byte[16]  prefixHash                   format version 1 ends here
  * int64     checksums.sum
- * int64     checksums.weightedSum
+ * int64     checksums.weightedSum        format version 3 ends here
  * int32     columns.hashedEpoch
  * int32     columns.sentEpoch
  * int32     columns.namesHash
- * byte[16]  columns.addedFeaturesHash
- * byte[16]  textIdHash
+ * byte[16]  columns.addedFeaturesHash    format version 6 ends here
+ * byte[16]  textIdHash                   format version 9 ends here
+ * byte[16]  idsHash
+ * int64     the number of skipped rows, which is progress.rowCount - the committed sequence
+ * int64     progress.token
+ * repeated  int32 epoch and int64 row of each of epochStarts
  * </pre>
  *
  * @param emptyRows releases up to b1ccc64b skipped every such row, and wrote zeros or no field
  * @param prefixHash covers an id such as 007 as its integer; empty for an empty cursor
- * @param checksums null in format version 1, which ends before them
- * @param columns null in format versions 1 and 3, which end before them
- * @param textIdHash covers the text ids as they are; empty in format versions 1, 3 and 6
+ * @param textIdHash covers the text ids as they are
+ * @param idsHash covers only the streams and ids; {@link #NO_IDS_HASH} without an id column, and in
+ *     earlier format versions
+ * @param progress in earlier format versions, its token is the start of {@code prefixHash}
  */
 record InputCursor(
     EmptyRows emptyRows,
     ByteString prefixHash,
     @Nullable EventChecksums checksums,
     @Nullable ColumnState columns,
-    ByteString textIdHash) {
+    ByteString textIdHash,
+    ByteString idsHash,
+    InputProgress progress,
+    List<EpochStart> epochStarts) {
   /** The features epochs and column names of an {@link InputLayout}, and its added features. */
   record ColumnState(int hashedEpoch, int sentEpoch, int namesHash, ByteString addedFeaturesHash) {}
 
@@ -47,72 +61,113 @@ record InputCursor(
    */
   record EmptyRows(long start, boolean hasEvents) {}
 
-  private static final int FORMAT_VERSION = 9;
+  /** The rows from {@code row} on were sent with the columns that the job of {@code epoch} has. */
+  record EpochStart(int epoch, long row) {}
+
+  static final ByteString NO_IDS_HASH = ByteString.copyFrom(new byte[PrefixDigest.HASH_BYTES]);
+
+  private static final int FORMAT_VERSION = 15;
+  private static final int FIRST_VERSION_WITH_EMPTY_ROWS = 9;
   private static final int PREFIX_HASH_OFFSET = 25;
   private static final int CHECKSUMS_OFFSET = PREFIX_HASH_OFFSET + PrefixDigest.HASH_BYTES;
   private static final int COLUMNS_OFFSET = CHECKSUMS_OFFSET + 2 * Long.BYTES;
   private static final int ADDED_HASH_OFFSET = COLUMNS_OFFSET + 3 * Integer.BYTES;
   private static final int TEXT_ID_HASH_OFFSET = ADDED_HASH_OFFSET + PrefixDigest.HASH_BYTES;
-  private static final int CURSOR_BYTES = TEXT_ID_HASH_OFFSET + PrefixDigest.HASH_BYTES;
-  private static final Map<Integer, Integer> SIZES_BY_VERSION =
-      Map.of(
-          1,
-          CHECKSUMS_OFFSET,
-          3,
-          COLUMNS_OFFSET,
-          6,
-          TEXT_ID_HASH_OFFSET,
-          FORMAT_VERSION,
-          CURSOR_BYTES);
+  private static final int IDS_HASH_OFFSET = TEXT_ID_HASH_OFFSET + PrefixDigest.HASH_BYTES;
+  private static final int EPOCHS_OFFSET =
+      IDS_HASH_OFFSET + PrefixDigest.HASH_BYTES + 2 * Long.BYTES;
+  private static final int EPOCH_START_BYTES = Integer.BYTES + Long.BYTES;
+  private static final Map<Integer, Integer> EARLIER_SIZES_BY_VERSION =
+      Map.of(1, CHECKSUMS_OFFSET, 3, COLUMNS_OFFSET, 6, TEXT_ID_HASH_OFFSET, 9, IDS_HASH_OFFSET);
 
-  static ByteString encodeCursor(
-      EmptyRows emptyRows,
-      ByteString prefixHash,
-      EventChecksums checksums,
-      ColumnState columns,
-      ByteString textIdHash) {
-    return ByteString.copyFrom(
-        ByteBuffer.allocate(CURSOR_BYTES)
+  static final int MAX_EPOCH_STARTS =
+      (Producer.MAX_CURSOR_BYTES - EPOCHS_OFFSET) / EPOCH_START_BYTES;
+
+  /** Throws {@link CursorVersionException} if the cursor of {@code state} has another format. */
+  static InputCursor parseCursor(CommittedState state) {
+    ByteString cursor = state.cursor();
+    long sequence = state.committedSequence();
+    if (cursor.isEmpty()) {
+      return new InputCursor(
+          new EmptyRows(0, false),
+          cursor,
+          null,
+          null,
+          cursor,
+          NO_IDS_HASH,
+          new InputProgress(sequence, 0),
+          List.of());
+    }
+    ByteBuffer fields = cursor.asReadOnlyByteBuffer().slice();
+    int version = fields.get();
+    if (version == FORMAT_VERSION
+        ? cursor.size() < EPOCHS_OFFSET || (cursor.size() - EPOCHS_OFFSET) % EPOCH_START_BYTES != 0
+        : EARLIER_SIZES_BY_VERSION.getOrDefault(version, 0) != cursor.size()) {
+      throw new CursorVersionException(state);
+    }
+    long startField = version >= FIRST_VERSION_WITH_EMPTY_ROWS ? fields.getLong() : 0;
+    EmptyRows emptyRows =
+        startField == 0
+            ? new EmptyRows(sequence, false)
+            : new EmptyRows(startField - 1, fields.get() != 0);
+    ByteString prefixHash = readHash(fields.position(PREFIX_HASH_OFFSET));
+    EventChecksums checksums =
+        fields.hasRemaining() ? new EventChecksums(fields.getLong(), fields.getLong()) : null;
+    ColumnState columns =
+        fields.hasRemaining()
+            ? new ColumnState(fields.getInt(), fields.getInt(), fields.getInt(), readHash(fields))
+            : null;
+    ByteString textIdHash = fields.hasRemaining() ? readHash(fields) : ByteString.EMPTY;
+    ByteString idsHash = fields.hasRemaining() ? readHash(fields) : NO_IDS_HASH;
+    InputProgress progress =
+        fields.hasRemaining()
+            ? new InputProgress(sequence + fields.getLong(), fields.getLong())
+            : new InputProgress(sequence, fields.getLong(PREFIX_HASH_OFFSET));
+    List<EpochStart> epochStarts = new ArrayList<>();
+    while (fields.hasRemaining()) {
+      epochStarts.add(new EpochStart(fields.getInt(), fields.getLong()));
+    }
+    if (epochStarts.isEmpty()) {
+      epochStarts.add(new EpochStart(columns == null ? 0 : columns.sentEpoch(), 0));
+    }
+    return new InputCursor(
+        emptyRows, prefixHash, checksums, columns, textIdHash, idsHash, progress, epochStarts);
+  }
+
+  /** Returns the current format, for a producer id at {@code sequence}. No field may be absent. */
+  ByteString encodeCursor(long sequence) {
+    EventChecksums sums = Objects.requireNonNull(checksums);
+    ColumnState state = Objects.requireNonNull(columns);
+    ByteBuffer bytes =
+        ByteBuffer.allocate(EPOCHS_OFFSET + epochStarts.size() * EPOCH_START_BYTES)
             .put((byte) FORMAT_VERSION)
             .putLong(emptyRows.start() + 1)
             .put((byte) (emptyRows.hasEvents() ? 1 : 0))
             .position(PREFIX_HASH_OFFSET)
             .put(prefixHash.toByteArray())
-            .putLong(checksums.sum())
-            .putLong(checksums.weightedSum())
-            .putInt(columns.hashedEpoch())
-            .putInt(columns.sentEpoch())
-            .putInt(columns.namesHash())
-            .put(columns.addedFeaturesHash().toByteArray())
+            .putLong(sums.sum())
+            .putLong(sums.weightedSum())
+            .putInt(state.hashedEpoch())
+            .putInt(state.sentEpoch())
+            .putInt(state.namesHash())
+            .put(state.addedFeaturesHash().toByteArray())
             .put(textIdHash.toByteArray())
-            .flip());
+            .put(idsHash.toByteArray())
+            .putLong(progress.rowCount() - sequence)
+            .putLong(progress.token());
+    epochStarts.forEach(start -> bytes.putInt(start.epoch()).putLong(start.row()));
+    return ByteString.copyFrom(bytes.flip());
   }
 
-  /** Throws {@link CursorVersionException} if the cursor of {@code state} has another format. */
-  static InputCursor parseCursor(CommittedState state) {
-    ByteString cursor = state.cursor();
-    if (cursor.isEmpty()) {
-      return new InputCursor(new EmptyRows(0, false), cursor, null, null, cursor);
-    }
-    if (SIZES_BY_VERSION.getOrDefault((int) cursor.byteAt(0), 0) != cursor.size()) {
-      throw new CursorVersionException(state);
-    }
-    ByteBuffer fields = cursor.substring(CHECKSUMS_OFFSET).asReadOnlyByteBuffer();
-    ByteBuffer start = cursor.asReadOnlyByteBuffer();
-    long startField = start.get() == FORMAT_VERSION ? start.getLong() : 0;
-    return new InputCursor(
-        startField == 0
-            ? new EmptyRows(state.committedSequence(), false)
-            : new EmptyRows(startField - 1, start.get() != 0),
-        cursor.substring(PREFIX_HASH_OFFSET, CHECKSUMS_OFFSET),
-        fields.hasRemaining() ? new EventChecksums(fields.getLong(), fields.getLong()) : null,
-        fields.hasRemaining()
-            ? new ColumnState(
-                fields.getInt(),
-                fields.getInt(),
-                fields.getInt(),
-                ByteString.copyFrom(fields, PrefixDigest.HASH_BYTES))
-            : null,
-        ByteString.copyFrom(fields));
+  long getRowCount() {
+    return progress.rowCount();
+  }
+
+  CommittedPrefix getPrefix() {
+    return new CommittedPrefix(progress.rowCount(), emptyRows.start());
+  }
+
+  private static ByteString readHash(ByteBuffer fields) {
+    return ByteString.copyFrom(fields, PrefixDigest.HASH_BYTES);
   }
 }

@@ -28,7 +28,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The feature columns with which one input is parsed, sent and hashed.
@@ -52,7 +52,7 @@ final class InputLayout {
   final List<Integer> epochs;
 
   private final CsvHeader header;
-  private final List<JobDescription> jobs;
+  private final boolean hasIdColumn;
   private final FeatureMapping sentMapping;
   private final FeatureMapping hashedMapping;
 
@@ -60,9 +60,9 @@ final class InputLayout {
   private InputLayout(CsvHeader header, List<JobDescription> jobs) {
     List<JobDescription> matches = InputFeatures.findMatchingJobs(header, jobs);
     this.header = header;
-    this.jobs = jobs;
     sentJob = matches.getLast();
     parsedJob = InputFeatures.mergeFeatures(matches);
+    hasIdColumn = findFieldColumns().eventId() >= 0;
     List<String> parsedNames = InputFeatures.listNames(parsedJob);
     sentMapping = new FeatureMapping(parsedNames, InputFeatures.listNames(sentJob));
     hashedMapping = new FeatureMapping(parsedNames, InputFeatures.listNames(matches.getFirst()));
@@ -93,6 +93,10 @@ final class InputLayout {
   /** Reads the regular file of {@code reader} once more, with these columns. */
   EventCsvReader reopenReader(EventCsvReader reader) throws IOException {
     return reader.reopenReader(getJobSelection());
+  }
+
+  void selectColumns(EventCsvReader reader) {
+    reader.replaceJob(getJobSelection());
   }
 
   private JobSelection getJobSelection() {
@@ -128,18 +132,15 @@ final class InputLayout {
   }
 
   /**
-   * Selects these columns in {@code reader}, and returns the leading events of its first block
-   * without consuming them.
+   * Selects these columns in {@code reader}, and returns its first event without consuming it; null
+   * if that is absent or invalid.
    */
-  List<LeadingEvent> peekLeadingEvents(EventCsvReader reader) throws InterruptedException {
-    reader.replaceJob(getJobSelection());
+  @Nullable FirstEvent peekFirstEvent(EventCsvReader reader) throws InterruptedException {
+    selectColumns(reader);
     EventColumns events = reader.peekEvents();
     return events == null
-        ? List.of()
-        : IntStream.range(0, Math.min(LeadingEvent.MAX_COUNT, Columns.countEvents(events)))
-            .mapToObj(
-                row -> createLeadingEvent(Columns.sliceEvents(events, row, 1), reader.getLayout()))
-            .toList();
+        ? null
+        : new FirstEvent(selectHashedColumns(Columns.sliceEvents(events, 0, 1)));
   }
 
   /** Returns whether {@code other} reads the stream, id and label from the same columns. */
@@ -150,7 +151,7 @@ final class InputLayout {
   }
 
   boolean hasIdColumn() {
-    return findFieldColumns().eventId() >= 0;
+    return hasIdColumn;
   }
 
   private EventLayout findFieldColumns() {
@@ -161,21 +162,6 @@ final class InputLayout {
     InputColumns names = JobDescriptions.getColumns(parsedJob);
     return "stream '%s', event_id '%s' and label '%s'"
         .formatted(names.stream(), names.eventId(), names.label());
-  }
-
-  /** Without an id column the id is 0, since a row index changes when a row is inserted. */
-  LeadingEvent createLeadingEvent(EventColumns parsedEvent, EventLayout columns) {
-    EventColumns event =
-        columns.eventId() < 0
-            ? parsedEvent.toBuilder().setEventIds(ByteString.copyFrom(new byte[Long.BYTES])).build()
-            : parsedEvent;
-    EventColumns hashedColumns = selectHashedColumns(event);
-    return new LeadingEvent(
-        hashedColumns,
-        new EventFingerprint(
-            epochs.getFirst(),
-            LeadingEvent.hashWithoutLabel(hashedColumns),
-            EventFingerprint.hashValues(event, InputFeatures.listNames(parsedJob))));
   }
 
   /** Returns the hash of the names of the stream, id and label columns. */
@@ -191,12 +177,13 @@ final class InputLayout {
         || (columns.hashedEpoch() == epochs.getFirst() && epochs.contains(columns.sentEpoch()));
   }
 
-  /** Returns the hasher of parsed events for the cluster's job with {@code featuresEpoch}. */
-  ColumnGroupHasher createGroupHasher(int featuresEpoch) {
-    // A job update after these jobs were fetched can have a later epoch.
-    return new ColumnGroupHasher(
-        parsedJob,
-        jobs.stream().filter(job -> job.getFeaturesEpoch() <= featuresEpoch).toList().getLast());
+  /** Returns whether {@code cursor} has a hash of the ids from these columns. */
+  boolean canCompareIds(InputCursor cursor) {
+    InputCursor.ColumnState columns = cursor.columns();
+    return hasIdColumn()
+        && !cursor.idsHash().equals(InputCursor.NO_IDS_HASH)
+        && columns != null
+        && columns.namesHash() == hashColumnNames();
   }
 
   EventColumns selectSentColumns(EventColumns events) {

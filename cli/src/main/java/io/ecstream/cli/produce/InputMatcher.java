@@ -1,6 +1,5 @@
 package io.ecstream.cli.produce;
 
-import io.ecstream.cli.csv.CommittedPrefix;
 import io.ecstream.cli.csv.CsvException;
 import io.ecstream.cli.csv.EventCsvReader;
 import io.ecstream.client.ProducerInspector.CommittedState;
@@ -12,65 +11,69 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 
 /**
  * Compares an input with the producer ids that may have sent it. If there is one, the input must
- * start with its committed events, and is refused otherwise.
+ * start with its committed rows, and is refused otherwise.
+ *
+ * @param skipsChangedRows whether the committed rows may have other values
+ * @param isNamed whether the user has named the producer id, so that their ids may differ too
  */
-record InputMatcher(EventCsvReader reader, boolean skipsChangedEvents) {
+record InputMatcher(EventCsvReader reader, boolean skipsChangedRows, boolean isNamed) {
   /** A producer id, and the columns with which it may have read the input. */
   record Candidate(InputLayout layout, CommittedState state) {
-    CommittedPrefix getPrefix() {
-      return new CommittedPrefix(
-          state.committedSequence(), InputCursor.parseCursor(state).emptyRows().start());
+    InputCursor parseCursor() {
+      return InputCursor.parseCursor(state);
     }
 
     boolean hasOtherColumnNames() {
-      InputCursor.ColumnState columns = InputCursor.parseCursor(state).columns();
+      InputCursor.ColumnState columns = parseCursor().columns();
       return columns != null && columns.namesHash() != layout.hashColumnNames();
     }
   }
 
-  /** Returns the producer ids that may have sent an input with these leading events. */
+  /** Returns the producer ids that may have sent an input with this first event. */
   interface ProducerFetcher {
-    List<CommittedState> fetchProducers(List<LeadingEvent> leadingEvents)
+    List<CommittedState> fetchProducers(FirstEvent firstEvent)
         throws IOException, InterruptedException;
   }
 
-  /**
-   * Returns the candidate that has committed the longest prefix of the input. If there is none, or
-   * the input is a pipe, returns the first that has the column names of its cursor.
-   *
-   * @throws IllegalArgumentException if events would be skipped by the count of one of several ids
-   */
-  Optional<Candidate> findCandidate(List<InputLayout> layouts, ProducerFetcher fetcher)
+  /** Returns the candidates, first those that have the column names of their cursor. */
+  List<Candidate> listCandidates(List<InputLayout> layouts, ProducerFetcher fetcher)
       throws IOException, InterruptedException {
     List<Candidate> candidates = new ArrayList<>();
     for (InputLayout layout : layouts) {
-      List<LeadingEvent> leadingEvents = readLeadingEvents(layout);
-      if (!leadingEvents.isEmpty()) {
+      FirstEvent firstEvent = layout.peekFirstEvent(reader);
+      if (firstEvent != null) {
         fetcher
-            .fetchProducers(leadingEvents)
+            .fetchProducers(firstEvent)
             .forEach(state -> candidates.add(new Candidate(layout, state)));
       }
     }
     candidates.sort(Comparator.comparing(Candidate::hasOtherColumnNames));
-    if (candidates.size() > 1 && reader.isRegularFile()) {
-      for (Candidate candidate :
-          candidates.stream()
-              .sorted(Comparator.comparingLong(each -> -each.state().committedSequence()))
-              .toList()) {
-        if (isPrefixOfFile(candidate)) {
-          return Optional.of(candidate);
-        }
-      }
-    }
+    return candidates;
+  }
+
+  /**
+   * Returns the candidate that has committed the longest prefix of a file, or with {@code
+   * skipsChangedRows} one with the same ids.
+   */
+  Optional<Candidate> findPrefixCandidate(List<Candidate> candidates)
+      throws IOException, InterruptedException {
+    Optional<Candidate> candidate = findLongestPrefix(candidates, InputPosition::matchesCursor);
+    return candidate.isEmpty() && skipsChangedRows
+        ? findLongestPrefix(candidates, InputPosition::matchesIds)
+        : candidate;
+  }
+
+  /** Throws if rows would be skipped by the count of one of several producer ids. */
+  void requireSingleProducer(List<Candidate> candidates) {
     List<CommittedState> states = candidates.stream().map(Candidate::state).distinct().toList();
-    if (skipsChangedEvents
-        && states.stream().map(CommittedState::producerId).distinct().count() > 1) {
+    if (states.stream().map(CommittedState::producerId).distinct().count() > 1) {
       throw new IllegalArgumentException(
-          "%s has the path or a leading event of several inputs, so the number of events to skip is unknown. Nothing was sent. Pass --skip-committed with the --producer-id that sent it: %s"
+          "%s has the path or the first event of several inputs, so the number of events to skip is unknown. Nothing was sent. Pass --skip-committed with the --producer-id that sent it: %s"
               .formatted(
                   reader.getInputName(),
                   states.stream()
@@ -80,43 +83,37 @@ record InputMatcher(EventCsvReader reader, boolean skipsChangedEvents) {
                                   .formatted(state.producerId(), state.committedSequence()))
                       .collect(Collectors.joining(", "))));
     }
-    return candidates.stream().findFirst();
   }
 
-  /** Selects {@code layout} in the reader. Of a pipe, returns only the events that have arrived. */
-  List<LeadingEvent> readLeadingEvents(InputLayout layout)
-      throws IOException, InterruptedException {
-    List<LeadingEvent> events = layout.peekLeadingEvents(reader);
-    if (events.size() != 1 || !reader.isRegularFile()) {
-      return events;
-    }
-    try (EventCsvReader secondReader = layout.reopenReader(reader)) {
-      InputPosition position = new InputPosition(secondReader, layout, CommittedPrefix.EMPTY);
-      while (position.getSecondEvent() == null && position.loadEvents() > 0) {
-        position.takeEvents(position.loadEvents());
-      }
-      LeadingEvent secondEvent = position.getSecondEvent();
-      return secondEvent == null ? events : List.of(events.getFirst(), secondEvent);
-    } catch (CsvException _) {
-      return events; // The sender reports the invalid row after it has sent the first.
-    }
-  }
-
-  /** Advances {@code position} past the events of {@code state}, or throws if the input differs. */
-  void skipCommittedEvents(InputPosition position, CommittedState state)
+  /**
+   * Advances {@code position} past the rows of {@code state}, or throws if the input differs.
+   * Returns whether the cursor describes those rows, which otherwise have changed.
+   */
+  boolean skipCommittedRows(InputPosition position, CommittedState state, KeyCheck keyCheck)
       throws IOException, InterruptedException {
     InputCursor cursor = InputCursor.parseCursor(state);
+    if (cursor.getRowCount() < position.getEventCount()) {
+      throw new IllegalStateException(
+          "producer '%s' has lost committed events since the start of this command, as after a restore. Nothing was sent. Run the command again"
+              .formatted(state.producerId()));
+    }
     String difference;
-    boolean hasAllEvents = position.skipToIndex(state.committedSequence());
-    if (hasAllEvents && position.matchesCursor(cursor)) {
-      return;
+    boolean hasAllRows = position.skipToIndex(cursor.getRowCount(), keyCheck);
+    if (hasAllRows && position.matchesCursor(cursor)) {
+      return true;
     } else if (cursor.emptyRows().hasEvents() && !reader.readsEmptyRows()) {
       difference =
           "they include rows of empty values, which are no events in an input with an id column. Nothing was sent. Write NA into a feature of each, or put the later rows in a new file";
-    } else if (!hasAllEvents) {
+    } else if (!isNamed && position.layout.canCompareIds(cursor) && !position.matchesIds(cursor)) {
+      difference =
+          (hasAllRows
+                  ? describeDifference(position, state) + ", and so do the ids"
+                  : "it has only " + position.getEventCount())
+              + ". Nothing was sent. To send only the rows that no input has committed, pass --skip-committed with a regular file, on a machine whose index has that producer's input";
+    } else if (!hasAllRows) {
       difference = "it has only %d. Nothing was sent".formatted(position.getEventCount());
-    } else if (skipsChangedEvents) {
-      return;
+    } else if (skipsChangedRows) {
+      return false;
     } else {
       difference =
           describeDifference(position, state)
@@ -125,18 +122,29 @@ record InputMatcher(EventCsvReader reader, boolean skipsChangedEvents) {
     throw new IllegalArgumentException(
         "%s does not start with the %d events that producer '%s' has committed: %s. To send all of it as new events, such as a new file at the same path or the late labels of sent events, pass an unused --producer-id"
             .formatted(
-                reader.getInputName(), state.committedSequence(), state.producerId(), difference));
+                reader.getInputName(), cursor.getRowCount(), state.producerId(), difference));
   }
 
-  private boolean isPrefixOfFile(Candidate candidate) throws IOException, InterruptedException {
-    InputLayout layout = candidate.layout();
-    try (EventCsvReader secondReader = layout.reopenReader(reader)) {
-      InputPosition position = new InputPosition(secondReader, layout, candidate.getPrefix());
-      return position.skipToIndex(candidate.state().committedSequence())
-          && position.matchesCursor(InputCursor.parseCursor(candidate.state()));
-    } catch (CsvException _) {
-      return false; // A committed row is valid under the column names with which it was sent.
+  private Optional<Candidate> findLongestPrefix(
+      List<Candidate> candidates, BiPredicate<InputPosition, InputCursor> matches)
+      throws IOException, InterruptedException {
+    for (Candidate candidate :
+        candidates.stream()
+            .sorted(Comparator.comparingLong(each -> -each.parseCursor().getRowCount()))
+            .toList()) {
+      InputCursor cursor = candidate.parseCursor();
+      try (EventCsvReader secondReader = candidate.layout().reopenReader(reader)) {
+        InputPosition position =
+            new InputPosition(secondReader, candidate.layout(), cursor.getPrefix(), true);
+        if (position.skipToIndex(cursor.getRowCount(), KeyCheck.NONE)
+            && matches.test(position, cursor)) {
+          return Optional.of(candidate);
+        }
+      } catch (CsvException _) {
+        // A committed row is valid under the column names with which it was sent.
+      }
     }
+    return Optional.empty();
   }
 
   private String describeDifference(InputPosition position, CommittedState state)
@@ -146,34 +154,34 @@ record InputMatcher(EventCsvReader reader, boolean skipsChangedEvents) {
       return "they were read from other feature columns, so they cannot be compared";
     }
     if (position.matchesValues(cursor)) {
-      return "an event_id is spelled differently, such as 007 for 7";
+      return cursor.textIdHash().isEmpty()
+          ? "its cursor is from a release that did not distinguish an event_id such as 007 from 7"
+          : "an event_id is spelled differently, such as 007 for 7";
     }
     OptionalLong index = position.findChangedIndex(cursor);
     return (index.isPresent()
-            ? describeEvent(new Candidate(position.layout, state), index.getAsLong())
+            ? describeEvent(position.layout, cursor, index.getAsLong())
             : "at least one")
         + " differs";
   }
 
-  /** Adds the stream and the event_id if the input can be read again. */
-  private String describeEvent(Candidate candidate, long eventIndex)
+  /** Adds the line, the stream and the event_id if the input can be read again. */
+  private String describeEvent(InputLayout layout, InputCursor cursor, long eventIndex)
       throws IOException, InterruptedException {
-    InputLayout layout = candidate.layout();
     String description = "event number " + (eventIndex + 1);
     if (!reader.isRegularFile()) {
       return description;
     }
     try (EventCsvReader secondReader = layout.reopenReader(reader)) {
-      InputPosition position = new InputPosition(secondReader, layout, candidate.getPrefix());
-      if (!position.skipToIndex(eventIndex) || position.loadEvents() == 0) {
+      InputPosition position = new InputPosition(secondReader, layout, cursor.getPrefix(), true);
+      if (!position.skipToIndex(eventIndex, KeyCheck.NONE) || position.loadEvents() == 0) {
         return description;
       }
-      long line = position.getLine(0);
-      EventColumns event = position.takeEvents(1);
+      EventColumns event = position.peekEvents(1);
       return "%s (line %d, stream '%s', event_id %s)"
           .formatted(
               description,
-              line,
+              position.getLine(0),
               event.getStreamNames().toStringUtf8(),
               new EventView(event).formatId(0));
     }

@@ -4,10 +4,14 @@ import com.google.protobuf.ByteString;
 import io.ecstream.cli.csv.CommittedPrefix;
 import io.ecstream.cli.csv.CsvException;
 import io.ecstream.cli.csv.EventCsvReader;
+import io.ecstream.cli.index.InputProgress;
 import io.ecstream.cli.produce.InputCursor.ColumnState;
 import io.ecstream.cli.produce.InputCursor.EmptyRows;
+import io.ecstream.cli.produce.InputCursor.EpochStart;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
+import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.ForkJoinTask;
@@ -22,34 +26,30 @@ final class InputPosition {
   private final PrefixDigest digest = new PrefixDigest();
   private final AddedFeatureDigest addedDigest;
   private final TextIdDigest textIdDigest = new TextIdDigest();
-  private final RangeCollector range;
+  private final boolean acceptsUnterminatedLine;
   private EventChecksums checksums = EventChecksums.EMPTY;
   private @Nullable EventColumns untakenEvents;
   private long loadedIndex;
   private @Nullable Boolean mayInputGrow;
-  private @Nullable LeadingEvent secondEvent;
 
-  InputPosition(EventCsvReader reader, InputLayout layout, CommittedPrefix prefix) {
+  /** Whether a taken event has a text id that denotes an integer, such as 007. */
+  private boolean hasIntegerTextIds;
+
+  InputPosition(
+      EventCsvReader reader,
+      InputLayout layout,
+      CommittedPrefix prefix,
+      boolean acceptsUnterminatedLine) {
     reader.setCommittedPrefix(prefix);
     this.emptyRowStart = prefix.emptyRowStart();
     this.layout = layout;
     this.reader = reader;
-    this.range = new RangeCollector(layout);
+    this.acceptsUnterminatedLine = acceptsUnterminatedLine;
     this.addedDigest = new AddedFeatureDigest(layout.addedFeatures);
   }
 
   long getEventCount() {
     return digest.getEventCount();
-  }
-
-  /** Returns the range of the taken events. */
-  RecordedRange getRange() {
-    return range.getRange();
-  }
-
-  /** Returns null until the second event that is no row of empty values is taken. */
-  @Nullable LeadingEvent getSecondEvent() {
-    return secondEvent;
   }
 
   /** Returns whether a valid or invalid row follows the taken events. */
@@ -76,9 +76,9 @@ final class InputPosition {
    *
    * @throws CsvException if that row is the next one
    */
-  int loadTerminatedEvents() throws InterruptedException {
+  int loadSendableEvents() throws InterruptedException {
     int eventCount = loadEvents();
-    if (eventCount == 0 || reader.getUnterminatedLine() == 0) {
+    if (eventCount == 0 || acceptsUnterminatedLine || reader.getUnterminatedLine() == 0) {
       return eventCount;
     }
     if (mayInputGrow == null) {
@@ -102,6 +102,11 @@ final class InputPosition {
     return reader.getLine((int) (getEventCount() - loadedIndex) + row);
   }
 
+  /** Returns {@code eventCount} of the loaded events without taking them. */
+  EventColumns peekEvents(int eventCount) {
+    return Columns.sliceEvents(Objects.requireNonNull(untakenEvents), 0, eventCount);
+  }
+
   /** Takes {@code eventCount} of the loaded events. */
   EventColumns takeEvents(int eventCount) {
     EventColumns available = Objects.requireNonNull(untakenEvents);
@@ -111,38 +116,35 @@ final class InputPosition {
     EventColumns events = Columns.sliceEvents(available, 0, eventCount);
     EventColumns hashedEvents = layout.selectHashedColumns(events);
     long firstIndex = getEventCount();
-    long secondIndex = reader.getSecondNonemptyIndex();
-    if (firstIndex <= secondIndex && firstIndex + eventCount > secondIndex) {
-      EventColumns event = Columns.sliceEvents(events, (int) (secondIndex - firstIndex), 1);
-      secondEvent = layout.createLeadingEvent(event, reader.getLayout());
-    }
+    hasIntegerTextIds |= hashedEvents.getTextIds().size() != events.getTextIds().size();
     // The serial SHA-256 limits the rate of produce, so the checksums run on another thread.
     ForkJoinTask<long[]> checksumTask =
         ForkJoinTask.adapt(() -> EventChecksums.hashEvents(hashedEvents)).fork();
-    ForkJoinTask<long[]> featureHashTask =
-        ForkJoinTask.adapt(() -> EventChecksums.hashFeatures(hashedEvents)).fork();
     digest.addEvents(hashedEvents);
     addedDigest.addEvents(events);
     textIdDigest.addEvents(events, firstIndex);
-    long[] hashes = checksumTask.join();
-    checksums = checksums.addEvents(hashes, firstIndex);
-    range.addEvents(events, hashedEvents, hashes, featureHashTask.join());
+    checksums = checksums.addEvents(checksumTask.join(), firstIndex);
     return events;
   }
 
-  /** Takes the events before {@code eventIndex}; returns false if the input ends before that. */
-  boolean skipToIndex(long eventIndex) throws InterruptedException {
+  /**
+   * Takes the events before {@code eventIndex} and passes them to {@code keyCheck} as committed.
+   * Returns false if the input ends before that.
+   */
+  boolean skipToIndex(long eventIndex, KeyCheck keyCheck) throws IOException, InterruptedException {
     while (getEventCount() < eventIndex) {
       int loadedCount = loadEvents();
       if (loadedCount == 0) {
         return false;
       }
-      takeEvents((int) Math.min(loadedCount, eventIndex - getEventCount()));
+      long firstIndex = getEventCount();
+      EventColumns events = takeEvents((int) Math.min(loadedCount, eventIndex - firstIndex));
+      keyCheck.addCommittedRows(layout, events, firstIndex);
     }
     return true;
   }
 
-  ByteString createCursor() {
+  InputCursor createCursor(long token, List<EpochStart> epochStarts) {
     int sentEpoch = layout.epochs.getLast();
     ColumnState columns =
         new ColumnState(
@@ -154,15 +156,29 @@ final class InputPosition {
         new EmptyRows(
             reader.getLayout().eventId() < 0 ? emptyRowStart : getEventCount(),
             reader.getFirstEmptyRowIndex() < getEventCount());
-    return InputCursor.encodeCursor(
-        emptyRows, digest.computeHash(), checksums, columns, hashTextIds());
+    return new InputCursor(
+        emptyRows,
+        digest.computeHash(),
+        checksums,
+        columns,
+        hashTextIds(),
+        layout.hasIdColumn() ? digest.computeIdsHash() : InputCursor.NO_IDS_HASH,
+        new InputProgress(getEventCount(), token),
+        epochStarts);
   }
 
   /** Returns whether {@code cursor} describes exactly the taken events. */
   boolean matchesCursor(InputCursor cursor) {
     return getEventCount() == 0
         || (matchesValues(cursor)
-            && (cursor.textIdHash().isEmpty() || cursor.textIdHash().equals(hashTextIds())));
+            && (cursor.textIdHash().isEmpty()
+                ? !hasIntegerTextIds
+                : cursor.textIdHash().equals(hashTextIds())));
+  }
+
+  /** Returns whether {@code cursor} is known to have the streams and ids of the taken events. */
+  boolean matchesIds(InputCursor cursor) {
+    return layout.canCompareIds(cursor) && cursor.idsHash().equals(digest.computeIdsHash());
   }
 
   /** Like {@link #matchesCursor}, but compares an id such as 007 as its integer. */

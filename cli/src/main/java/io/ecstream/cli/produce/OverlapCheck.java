@@ -1,172 +1,270 @@
 package io.ecstream.cli.produce;
 
+import io.ecstream.cli.csv.CommittedPrefix;
 import io.ecstream.cli.csv.CsvException;
 import io.ecstream.cli.csv.EventCsvReader;
-import io.ecstream.cli.produce.InputMatcher.Candidate;
-import io.ecstream.cli.produce.OverlapFinder.Overlap;
-import io.ecstream.client.ClientException;
+import io.ecstream.cli.index.Conflict;
+import io.ecstream.cli.index.EventKey;
+import io.ecstream.cli.index.IndexSession;
+import io.ecstream.cli.index.IndexSession.Row;
+import io.ecstream.cli.index.InputProgress;
+import io.ecstream.cli.produce.BoundaryPages.Boundaries;
 import io.ecstream.client.ProducerInspector.CommittedState;
+import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.EventView;
 import io.ecstream.protocol.v1.EventColumns;
-import io.grpc.Status;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import java.util.OptionalLong;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntToLongFunction;
 
 /**
- * Refuses a file whose uncommitted events overlap the start or the end of another input, as a
- * sliding window does, or are a copy of it, and records the range of the input for later checks.
+ * Compares the keys of one input with those of the other inputs, and adds them to the index. A file
+ * is checked to its end before anything is sent. The rows of a pipe, and those that a file gains
+ * later, are checked as they are taken.
  */
-final class OverlapCheck {
-  /** Searches the file for the inputs that were hashed with the features of one other job. */
-  private record GroupedSearch(ColumnGroupHasher hasher, OverlapFinder finder) {}
-
-  /** {@code otherRange} has the kind of hash that {@code finder} takes. */
-  private record Comparison(String otherId, InputRange otherRange, OverlapFinder finder) {}
-
-  private final InputIndex index;
-  private final CommittedState state;
-  private final PrintWriter errors;
-  private final boolean isEnabled;
-  private @Nullable RangeIndex cachedRanges;
-
-  /** Does nothing unless {@code isEnabled}. {@code state} is that of the input's producer id. */
-  OverlapCheck(InputIndex index, CommittedState state, PrintWriter errors, boolean isEnabled) {
-    this.index = index;
-    this.state = state;
-    this.errors = errors;
-    this.isEnabled = isEnabled;
+final class OverlapCheck implements KeyCheck {
+  /** What happens to a row whose key another input has. */
+  enum Policy {
+    REFUSE,
+    SKIP,
+    SEND
   }
 
-  /** Call this before any event is sent. Reads a regular file to its end, and ignores a pipe. */
-  void checkFile(InputMatcher matcher, InputLayout layout)
+  /** The rows that are checked under one acquisition of the lock, unless a pipe delivers fewer. */
+  private static final int BATCH_ROW_COUNT = 1 << 17;
+
+  private static final int SKIP_PAGE_ROW_COUNT = 1 << 20;
+
+  private final IndexSession session;
+  private final BoundaryCheck boundaryCheck;
+  private final String inputName;
+  private final String producerId;
+  private final Policy policy;
+  private final PrintWriter errors;
+  private final List<Row> batch = new ArrayList<>();
+  private final Map<Long, BitSet> skippedRowsByPage = new HashMap<>();
+  private final InputProgress progress;
+  private boolean isIndexingPrefix;
+  private boolean isBoundaryCommitted;
+
+  /** The rows before this index are in the index, in {@link #batch} or skipped. */
+  private long checkedEnd;
+
+  private long rowCount;
+  private long firstKey;
+  private long lastKey;
+  private long skippedCount;
+  private long differingCount;
+
+  /** {@code state} is that of the input's producer id. */
+  OverlapCheck(
+      IndexSession session,
+      InputRegistry registry,
+      String inputName,
+      CommittedState state,
+      Policy policy,
+      PrintWriter errors)
       throws IOException, InterruptedException {
-    if (!isEnabled || !matcher.reader().isRegularFile()) {
-      return;
+    this.session = session;
+    this.inputName = inputName;
+    this.producerId = state.producerId();
+    this.progress = InputCursor.parseCursor(state).progress();
+    this.policy = policy;
+    this.errors = errors;
+    boundaryCheck = new BoundaryCheck(registry, session, producerId, errors);
+    isIndexingPrefix = !session.isIndexed(producerId, progress);
+    checkedEnd = isIndexingPrefix ? 0 : progress.rowCount();
+  }
+
+  @Override
+  public void addCommittedRows(InputLayout layout, EventColumns events, long firstIndex)
+      throws IOException, InterruptedException {
+    addRows(layout, events, firstIndex, _ -> 0);
+    if (batch.size() >= BATCH_ROW_COUNT) {
+      flushCommittedRows();
     }
-    IdSample ids = new IdSample();
-    OverlapFinder exactFinder = new OverlapFinder(ids);
-    Map<Integer, GroupedSearch> searchesByEpoch = new HashMap<>();
-    List<Comparison> comparisons = new ArrayList<>();
-    for (Map.Entry<String, RecordedRange> entry : loadRanges().getRangesByProducer().entrySet()) {
-      RecordedRange other = entry.getValue();
-      if (entry.getKey().equals(state.producerId())) {
-        continue;
-      }
-      if (other.groupedRange() == null || other.hashedEpoch() == layout.epochs.getFirst()) {
-        comparisons.add(new Comparison(entry.getKey(), other.exactRange(), exactFinder));
-        continue;
-      }
-      GroupedSearch search =
-          searchesByEpoch.computeIfAbsent(
-              other.hashedEpoch(),
-              epoch -> new GroupedSearch(layout.createGroupHasher(epoch), new OverlapFinder(ids)));
-      // Equal ids alone are ordinary.
-      if (search.hasher().coversFeatures()) {
-        InputRange range = other.groupedRange().maskHashes(search.hasher().getMask());
-        comparisons.add(new Comparison(entry.getKey(), range, search.finder()));
-      }
+  }
+
+  @Override
+  public void confirmCommittedRows() throws IOException, InterruptedException {
+    flushCommittedRows();
+    if (isIndexingPrefix) {
+      session.confirmCommittedRows(progress);
+      isIndexingPrefix = false;
     }
-    comparisons.forEach(comparison -> comparison.finder().addRange(comparison.otherRange()));
-    RangeCollector fileRange = new RangeCollector(layout);
-    try (EventCsvReader reader = layout.reopenReader(matcher.reader())) {
-      reader.setCommittedPrefix(new Candidate(layout, state).getPrefix());
+  }
+
+  @Override
+  public long startRun() throws IOException, InterruptedException {
+    if (policy != Policy.SEND) {
+      boundaryCheck.reportAbsentInputs();
+    }
+    return session.startRun(progress);
+  }
+
+  @Override
+  public void checkFile(
+      EventCsvReader openReader,
+      InputLayout layout,
+      CommittedPrefix prefix,
+      boolean acceptsUnterminatedLine)
+      throws IOException, InterruptedException {
+    try (EventCsvReader reader = layout.reopenReader(openReader)) {
+      reader.setCommittedPrefix(prefix);
+      long index = 0;
       for (EventColumns events = reader.readEvents();
           events != null;
           events = reader.readEvents()) {
-        EventColumns hashedEvents = layout.selectHashedColumns(events);
-        long[] hashes = EventChecksums.hashEvents(hashedEvents);
-        long[] featureHashes = EventChecksums.hashFeatures(hashedEvents);
-        fileRange.addEvents(events, hashedEvents, hashes, featureHashes);
-        ids.addEvents(EventChecksums.hashIds(hashedEvents), featureHashes);
-        exactFinder.addEvents(hashes);
-        for (GroupedSearch search : searchesByEpoch.values()) {
-          Arrays.setAll(hashes, search.hasher().createRowHasher(events, hashedEvents));
-          search.finder().addEvents(hashes);
+        int eventCount = Columns.countEvents(events);
+        if (reader.getLine(eventCount - 1) == reader.getUnterminatedLine()
+            && !acceptsUnterminatedLine
+            && reader.mayGrow()) {
+          events = Columns.sliceEvents(events, 0, --eventCount);
+        }
+        addRows(layout, events, index, reader::getLine);
+        index += eventCount;
+        if (batch.size() >= BATCH_ROW_COUNT) {
+          checkBatch();
         }
       }
     } catch (CsvException _) {
       // The sender reports the invalid row after it has sent the events before it.
     }
-    for (Comparison comparison : comparisons) {
-      requireNoOverlap(matcher.reader().getInputName(), comparison);
-    }
-    commitRange(fileRange.getRange());
+    checkBatch();
+    commitBoundaries();
   }
 
-  /** Records {@code range} as that of the input. */
-  void commitRange(RecordedRange range) throws InterruptedException {
-    if (!isEnabled) {
+  @Override
+  public void recordOpening(InputProgress latest) throws IOException, InterruptedException {
+    flushCommittedRows();
+    session.recordOpening(latest);
+  }
+
+  @Override
+  public BitSet findSkippedRows(
+      InputLayout layout, EventColumns events, long firstIndex, IntToLongFunction lines)
+      throws IOException, InterruptedException {
+    addRows(layout, events, firstIndex, lines);
+    checkBatch();
+    if (!isBoundaryCommitted) {
+      commitBoundaries();
+    }
+    BitSet skippedRows = new BitSet();
+    for (int row = 0; skippedCount > 0 && row < Columns.countEvents(events); row++) {
+      BitSet page = skippedRowsByPage.get((firstIndex + row) / SKIP_PAGE_ROW_COUNT);
+      skippedRows.set(
+          row, page != null && page.get((int) ((firstIndex + row) % SKIP_PAGE_ROW_COUNT)));
+    }
+    return skippedRows;
+  }
+
+  @Override
+  public void finishRun(InputProgress latest) throws IOException, InterruptedException {
+    session.finishRun(latest.rowCount());
+    if (skippedCount > 0) {
+      errors.printf(
+          Locale.ROOT,
+          "Skipped %,d rows that other inputs have committed, %,d of them with other values.%n",
+          skippedCount,
+          differingCount);
+    }
+  }
+
+  @Override
+  public void commitBoundaries() throws InterruptedException {
+    if (rowCount > 0) {
+      boundaryCheck.commitBoundaries(new Boundaries(rowCount, firstKey, lastKey, true));
+      isBoundaryCommitted = true;
+    }
+  }
+
+  /** Adds the rows of {@code events} from {@link #checkedEnd} on to the batch. */
+  private void addRows(
+      InputLayout layout, EventColumns events, long firstIndex, IntToLongFunction lines) {
+    int eventCount = Columns.countEvents(events);
+    long endIndex = firstIndex + eventCount;
+    if (eventCount == 0 || !layout.hasIdColumn()) {
       return;
     }
-    try {
-      loadRanges().commitRange(state.producerId(), range);
-    } catch (ClientException e) {
-      if (Status.fromThrowable(e).getCode() != Status.Code.OUT_OF_RANGE) {
-        throw e;
+    EventView view = new EventView(events);
+    if (firstIndex == 0) {
+      firstKey = EventKey.hashEvent(view, 0).high();
+    }
+    if (endIndex >= rowCount) {
+      lastKey = EventKey.hashEvent(view, eventCount - 1).high();
+      rowCount = endIndex;
+    }
+    if (endIndex > checkedEnd) {
+      long[] hashes = EventChecksums.hashEvents(layout.selectHashedColumns(events));
+      for (int row = (int) Math.max(0, checkedEnd - firstIndex); row < eventCount; row++) {
+        batch.add(
+            new Row(
+                firstIndex + row,
+                lines.applyAsLong(row),
+                EventKey.hashEvent(view, row),
+                hashes[row]));
       }
-      // An existing producer id must stay resumable at the metadata limit.
-      errors.println(
-          "Warning: a file that overlaps this input will not be recognized: " + e.getMessage());
+      checkedEnd = endIndex;
     }
   }
 
-  private RangeIndex loadRanges() throws InterruptedException {
-    if (cachedRanges == null) {
-      cachedRanges = new RangeIndex(index);
+  private void flushCommittedRows() throws IOException, InterruptedException {
+    if (isIndexingPrefix) {
+      session.addCommittedRows(batch);
+    } else if (!batch.isEmpty()) {
+      session.reserveRows(batch, null);
     }
-    return cachedRanges;
+    batch.clear();
   }
 
-  private void requireNoOverlap(String inputName, Comparison comparison)
-      throws InterruptedException {
-    OverlapFinder finder = comparison.finder();
-    InputRange otherRange = comparison.otherRange();
-    List<Overlap> overlaps = finder.findOverlaps(otherRange);
-    OptionalLong copiedIndex = finder.findCopiedIndex(otherRange, state.committedSequence());
-    if (overlaps.isEmpty() && copiedIndex.isEmpty()) {
+  private void checkBatch() throws IOException, InterruptedException {
+    if (batch.isEmpty()) {
       return;
     }
-    CommittedState other = index.fetchUnlessDeleted(comparison.otherId());
-    long committedCount = other == null ? otherRange.eventCount() : other.committedSequence();
-    // Aligned events can be new, as in a file sorted by stream, so their range is not reported.
-    String example =
-        overlaps.stream()
-            .filter(
-                overlap ->
-                    overlap.countAlignedEvents(
-                            state.committedSequence(), finder.getFileEventCount(), committedCount)
-                        > 0)
-            .findFirst()
-            .map(OverlapCheck::describeOverlap)
-            .orElse(null);
-    // The sample has no indexes, so it is known to be committed only if all events are.
-    if (example == null && copiedIndex.isPresent() && committedCount >= otherRange.eventCount()) {
-      example = "event number %d is also there".formatted(copiedIndex.getAsLong() + 1);
+    if (policy == Policy.SEND) {
+      session.reserveRows(batch, null);
+    } else {
+      boundaryCheck.checkRows(inputName, batch);
+      session.reserveRows(batch, this::handleConflict);
     }
-    if (example != null) {
-      throw new IllegalArgumentException(
-          "%s overlaps the input of producer '%s', which %s: for example, %s. Nothing was sent. Only a few events of that input are recorded, so any other row can be committed or new. Compare the two inputs, and remove all the rows which that producer has committed, and no others; to send them again as new events, pass --producer-id %s"
-              .formatted(
-                  inputName,
-                  comparison.otherId(),
-                  other == null ? "was deleted" : "has committed " + committedCount + " events",
-                  example,
-                  state.producerId()));
-    }
+    batch.clear();
   }
 
-  private static String describeOverlap(Overlap overlap) {
-    return "events number %d to %d are number %d to %d there"
-        .formatted(
-            overlap.fileIndex() + 1,
-            overlap.fileIndex() + overlap.eventCount(),
-            overlap.otherIndex() + 1,
-            overlap.otherIndex() + overlap.eventCount());
+  private void handleConflict(Row row, Conflict conflict) {
+    if (policy == Policy.SKIP && conflict.status() == Conflict.Status.COMMITTED) {
+      skippedRowsByPage
+          .computeIfAbsent(row.index() / SKIP_PAGE_ROW_COUNT, _ -> new BitSet())
+          .set((int) (row.index() % SKIP_PAGE_ROW_COUNT));
+      skippedCount++;
+      differingCount += conflict.hasSameFields() ? 0 : 1;
+      return;
+    }
+    String remedy =
+        switch (conflict.status()) {
+          case COMMITTED ->
+              "That event is committed. To send only the rows that no other input has committed, pass --skip-committed";
+          case RUNNING ->
+              "A running produce is sending that event. Once it has ended, pass --skip-committed to send only the other rows";
+          case UNVERIFIED ->
+              "It is unknown whether that event is committed, because that producer id was deleted after an incomplete run, or continued on another machine. To index its input, run produce on it here";
+        };
+    throw new OverlapException(
+        inputName,
+        row,
+        "has the stream and event_id of event number %d of producer '%s', %s. %s; to send every row as a new event, pass --producer-id %s"
+            .formatted(
+                conflict.row() + 1,
+                conflict.producerId(),
+                conflict.hasSameFields()
+                    ? "with the same values"
+                    : "but their values or feature columns differ",
+                remedy,
+                producerId));
   }
 }

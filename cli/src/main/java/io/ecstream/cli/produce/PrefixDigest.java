@@ -21,6 +21,9 @@ final class PrefixDigest {
 
   private static final int COLUMN_COUNT = 6;
 
+  /** The first columns are the stream lengths, the stream names and the integer ids. */
+  private static final int ID_COLUMN_COUNT = 3;
+
   private final List<MessageDigest> columnDigests =
       Stream.generate(PrefixDigest::createDigest).limit(COLUMN_COUNT).toList();
   private final TextIdDigest textIdDigest = new TextIdDigest();
@@ -54,6 +57,12 @@ final class PrefixDigest {
 
   ByteString computeHash() {
     return combineDigests(Iterables.concat(columnDigests, textIdDigest.listDigests()));
+  }
+
+  /** Returns the hash of only the streams and ids. */
+  ByteString computeIdsHash() {
+    return combineDigests(
+        Iterables.concat(columnDigests.subList(0, ID_COLUMN_COUNT), textIdDigest.listDigests()));
   }
 
   /** Returns the hash of the current values of {@code digests}, which remain unchanged. */

@@ -19,7 +19,7 @@ import picocli.CommandLine.Spec;
     description = {
       "Send the events of a CSV, exactly once.",
       "Retries refusals and failovers, and exits 0 once every event is acknowledged. Run again on"
-          + " the same path or content, it resumes after the committed events, and fails if one of them has changed."
+          + " the same path or content, it resumes after the committed events, and fails if one of them has changed. It refuses a row whose stream and event_id another input has."
     })
 public final class ProduceCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
@@ -34,7 +34,7 @@ public final class ProduceCommand implements Callable<Integer> {
       names = "--producer-id",
       paramLabel = "ID",
       description =
-          "The name of this input in the cluster. Default: the one that sent its path or first events, or a new one.")
+          "The name of this input in the cluster. Default: the one that sent its path or first event, or a new one. With this option, the input is not compared with other inputs.")
   private @Nullable String producerId;
 
   @Parameters(

@@ -15,7 +15,6 @@ import io.ecstream.cli.Main;
 import io.ecstream.cli.SmallCluster;
 import io.ecstream.client.Event;
 import io.ecstream.client.Producer;
-import io.ecstream.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -143,7 +142,7 @@ class InputIdentityTest {
 
   @Test
   void refusesEveryCursorOfAnUnknownVersion() throws Exception {
-    for (int index = 0; index < 3; index++) {
+    for (int index = 0; index < 2; index++) {
       Path input = writeInput(index + ".csv", "version-" + index, "1,1", "2,2");
       String producerId = produceAndListNewIds(input).get(index);
       try (Producer producer = cluster.openProducer(producerId)) {
@@ -153,7 +152,7 @@ class InputIdentityTest {
       assertThat(runForFailure("produce", config, "--skip-committed", input))
           .contains(producerId, "format version 127");
     }
-    assertEventCount(6);
+    assertEventCount(4);
   }
 
   @Test
@@ -173,23 +172,15 @@ class InputIdentityTest {
 
   @Test
   void skipsByNoCountIfTheInputMatchesSeveralProducers() throws Exception {
-    runSuccessfully("produce", config, writeInput("a.csv", "several", "1,1", "2,2", "3,3"));
-    runSuccessfully("produce", config, writeInput("b.csv", "several", "1,5", "2,6"));
-    Path corrected = writeInput("a.csv", "several", "1,5", "2,7", "3,8", "4,9");
+    Path corrected = Files.writeString(directory.resolve("a.csv"), "x,y\n881,1\n882,1\n883,1\n");
+    runSuccessfully("produce", config, corrected);
+    runSuccessfully(
+        "produce", config, Files.writeString(directory.resolve("b.csv"), "x,y\n885,1\n886,1\n"));
+    Files.writeString(corrected, "x,y\n885,1\n887,1\n888,1\n889,1\n");
 
     assertThat(runForFailure("produce", config, "--skip-committed", corrected))
         .contains("has committed 3 events", "has committed 2 events", "--producer-id");
     assertEventCount(5);
-  }
-
-  @Test
-  void skipsByNoCountIfOnlyThePathMatches() throws Exception {
-    runSuccessfully("produce", config, writeInput("a.csv", "path", "1,1", "2,2"));
-    Path other = writeInput("a.csv", "path", "7,1", "8,2", "9,3");
-
-    assertThat(runForFailure("produce", config, "--skip-committed", other))
-        .contains("only its path", "--producer-id");
-    assertEventCount(2);
   }
 
   @Test
@@ -202,7 +193,7 @@ class InputIdentityTest {
         .contains("only its path", "--producer-id");
     assertEventCount(2);
 
-    Files.writeString(input, "x,y\n900,1\n902,1\n905,1\n");
+    Files.writeString(input, "x,y\n901,1\n900,1\n905,1\n");
     runSuccessfully("produce", config, "--skip-committed", input);
     assertEventCount(3);
   }
@@ -279,12 +270,12 @@ class InputIdentityTest {
     Path input = Files.writeString(directory.resolve("a.csv"), "x,y\n961,1\n962,1\n");
     runSuccessfully("produce", config, input);
 
-    String rows = "event_id,x,y\n,961,1\n,962,1\n77,963,1\n";
+    String rows = "event_id,x,y\n,961,1\n,962,1\n87,963,1\n";
     runSuccessfully("produce", config, Files.writeString(input, rows));
     assertThat(
-            runForFailure("produce", config, Files.writeString(input, rows + "78,964,1\n,965,1\n")))
+            runForFailure("produce", config, Files.writeString(input, rows + "88,964,1\n,965,1\n")))
         .contains("line 6", "has no event_id");
-    assertThat(listEventIds()).containsExactly(0L, 1L, 77L, 78L);
+    assertThat(listEventIds()).containsExactly(0L, 1L, 87L, 88L);
   }
 
   @Test
@@ -322,37 +313,11 @@ class InputIdentityTest {
   }
 
   @Test
-  void recordsTheSecondEventOfAPipeWhoseFirstRowArrivesAlone() throws Exception {
-    assertThat(pipeRowsSeparately("alone,1,1,5\n", "alone,2,2,5\n")).isZero();
-
-    assertThat(runForFailure("produce", config, writeInput("a.csv", "alone", "1,9", "2,2")))
-        .contains("does not start with the 2 events");
-    assertEventCount(2);
-  }
-
-  @Test
-  void looksUpTheSecondEventOfAPipeWhoseFirstRowArrivesAlone() throws Exception {
-    runSuccessfully("produce", config, writeInput("a.csv", "late", "1,1", "2,2", "3,3"));
-
-    assertThat(pipeRowsSeparately("late,1,9,5\n", "late,2,2,5\nlate,3,3,5\n")).isOne();
-    assertThat(runForFailure("produce", config, writeInput("b.csv", "late", "1,9", "2,2", "3,3")))
-        .contains("Only the first was sent");
-    assertEventCount(4);
-  }
-
-  @Test
-  void repeatsNoRowOfASlidingWindowUnderAnotherPath() throws Exception {
-    runSuccessfully("produce", config, writeInput("a.csv", "window", "1,1", "2,2", "3,3", "4,4"));
-    runCommand("produce", config, writeInput("b.csv", "window", "3,3", "4,4", "5,5"));
-    assertThat(cluster.countEvents() - firstOffset).isLessThanOrEqualTo(5);
-  }
-
-  @Test
   void refusesAFileThatOverlapsEitherEndOfASentOne() throws Exception {
     runSuccessfully("produce", config, writeRange("ends", 100, 9_000));
 
     assertThat(runForFailure("produce", config, writeRange("ends", 200, 9_500)))
-        .contains("events number 8797 to 8800", "8897 to 8900", "--producer-id");
+        .contains("line 2", "event number 101", "--producer-id");
     for (int overlap = 1; overlap <= 5; overlap++) {
       runForFailure("produce", config, writeRange("ends", 9_000 - overlap, 9_100));
       runForFailure("produce", config, writeRange("ends", 0, 100 + overlap));
@@ -369,10 +334,10 @@ class InputIdentityTest {
     runSuccessfully("produce", config, writeRange("joined", 0, 10));
     runSuccessfully("produce", config, writeRange("joined", 10, 20));
     Path joined = writeRange("joined", 0, 30);
-    String message = runForFailure("produce", config, joined).strip();
+    String message = runForFailure("produce", config, joined);
     assertEventCount(20);
 
-    String producerId = message.substring(message.lastIndexOf(' ') + 1);
+    String producerId = message.replaceFirst("(?s).*--producer-id (csv-\\w+).*", "$1");
     runSuccessfully("produce", config, "--producer-id", producerId, joined);
     runSuccessfully("produce", config, writeRange("joined", 0, 31));
     assertEventCount(41);
@@ -391,61 +356,15 @@ class InputIdentityTest {
 
   @Test
   void knowsTheLastEventsOfMoreFilesThanOnePageHolds() throws Exception {
+    String otherMachine = "--index-directory=" + directory.resolve("other-machine");
     for (int start = 0; start < 400; start += 10) {
-      runSuccessfully("produce", config, writeRange("pages", start, start + 5));
+      String producerId = "--producer-id=" + "p".repeat(200) + start;
+      runSuccessfully(
+          "produce", config, otherMachine, producerId, writeRange("pages", start, start + 5));
     }
     runForFailure("produce", config, writeRange("pages", 3, 8));
     runForFailure("produce", config, writeRange("pages", 393, 398));
     assertEventCount(200);
-  }
-
-  @Test
-  void refusesAWindowOverADeletedProducerUntilItsIdMayBeReused() throws Exception {
-    String producerId = produceAndFindId(writeRange("reuse", 0, 10));
-    Path window = writeRange("reuse", 5, 15);
-    runSuccessfully("producer", "delete", config, producerId);
-    runForFailure("produce", config, window);
-
-    runSuccessfully("producer", "delete", config, "--allow-reuse", producerId);
-    runSuccessfully("produce", config, window);
-    assertEventCount(20);
-  }
-
-  @Test
-  void sendsFilesWhoseIdsRestartOrRecurAlthoughSomeRowsAreEqual() throws Exception {
-    int expectedCount = 0;
-    for (String text :
-        List.of(
-            "1,0 2,0 3,0 4,0 5,0 6,0",
-            "1,1 2,1 3,1 4,0 5,0 6,0",
-            "1,2 2,2 3,0",
-            "6,0 7,0 6,0 7,1")) {
-      String[] rows = text.split(" ", -1);
-      runSuccessfully("produce", config, writeInput(expectedCount + ".csv", "restart", rows));
-      expectedCount += rows.length;
-    }
-    assertEventCount(expectedCount);
-  }
-
-  @Test
-  void sendsAFileWhoseIdsRestartAlthoughItsLastRowsAreEqual() throws Exception {
-    for (int day = 1; day <= 2; day++) {
-      String[] rows = "1,%1$d 2,%1$d 3,0 4,%1$d 5,0 6,0 7,0 8,0".formatted(day).split(" ", -1);
-      runSuccessfully("produce", config, writeInput(day + ".csv", "idle", rows));
-    }
-    String[] correctedRows = "1,9 2,9 3,0 4,1 5,0 6,0 7,0 8,0".split(" ", -1);
-    runForFailure("produce", config, writeInput("corrected.csv", "idle", correctedRows));
-    assertEventCount(16);
-  }
-
-  @Test
-  @ExpectedFailure("a sliding window over the first file can have the same rows")
-  void sendsAShorterFileWhoseIdsRestartAlthoughItsLastRowsAreEqual() throws Exception {
-    String[] firstRows = "1,1 2,1 3,1 4,1 5,1 6,1 7,0 8,0 9,0 10,0".split(" ", -1);
-    String[] secondRows = "5,2 6,2 7,0 8,0 9,0 10,0".split(" ", -1);
-    runSuccessfully("produce", config, writeInput("1.csv", "shorter", firstRows));
-    runCommand("produce", config, writeInput("2.csv", "shorter", secondRows));
-    assertEventCount(16);
   }
 
   @Test
@@ -511,7 +430,6 @@ class InputIdentityTest {
   }
 
   @Test
-  @ExpectedFailure("the metadata has only the first and last events of an input")
   void repeatsNoRowOfAnExcerptFromTheMiddleOfASentFile() throws Exception {
     runSuccessfully("produce", config, writeRange("excerpt", 0, 30));
     runCommand("produce", config, writeRange("excerpt", 10, 20));
@@ -528,7 +446,6 @@ class InputIdentityTest {
   }
 
   @Test
-  @ExpectedFailure("a daily file whose ids restart can have the same bytes")
   void repeatsNoRowOfAnIdleCopyWithThreeCorrectedFirstRows() throws Exception {
     String idleRows = " 4,0 5,0 6,0 7,0 8,0";
     String[] firstRows = ("1,1 2,2 3,3" + idleRows).split(" ", -1);
@@ -568,12 +485,13 @@ class InputIdentityTest {
     }
   }
 
-  /** Sends {@code content}, and clears the fields of its cursor that b1ccc64b left zero. */
+  /** Sends {@code content}, and replaces its cursor by the one that b1ccc64b wrote. */
   private Path commitAsEarlierRelease(String content) throws Exception {
     Path input = Files.writeString(directory.resolve("a.csv"), content);
     String producerId = produceAndFindId(input);
     try (Producer producer = cluster.openProducer(producerId)) {
-      byte[] cursor = producer.getCursor().toByteArray();
+      byte[] cursor = producer.getCursor().substring(0, 101).toByteArray();
+      cursor[0] = 9;
       Arrays.fill(cursor, 1, 25, (byte) 0);
       producer.commitCursor(ByteString.copyFrom(cursor));
     }

@@ -1,196 +1,271 @@
 package io.ecstream.cli.produce;
 
-import static io.ecstream.cli.CommandResult.runCommand;
 import static io.ecstream.cli.CommandResult.runForFailure;
 import static io.ecstream.cli.CommandResult.runSuccessfully;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
+import io.ecstream.cli.JavaProcess;
 import io.ecstream.cli.SmallCluster;
+import io.ecstream.client.Event;
+import io.ecstream.client.EventColumnsBuilder;
 import io.ecstream.client.Producer;
-import io.ecstream.testing.ExpectedFailure;
 import java.io.IOException;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
-import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Nested;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Files that share rows with a sent one. Each test has its own stream. */
+/** Inputs that share keys with a sent one. Each test has its own stream. */
 @Timeout(300)
 class InputOverlapTest {
+  private static final String HEADER = "stream,event_id,x,y\n";
+  private static final String SKIP = "--skip-committed";
+
   @RegisterExtension static final SmallCluster cluster = new SmallCluster();
 
   private final String config = cluster.getConfigOption();
 
   @TempDir Path directory;
 
-  @Test
-  void callsNoUncomparedRowCommitted() throws IOException {
-    runSuccessfully("produce", config, writeInput("aligned", IntStream.range(100, 200)));
-
-    // The 30 new rows precede the 50 committed ones, and so align with other committed ones.
-    IntStream ids = IntStream.concat(IntStream.range(500, 530), IntStream.range(150, 200));
-    assertThat(runForFailure("produce", config, writeInput("aligned", ids)))
-        .contains("for example, events number 77 to 80 ", "remove all the rows", "no others")
-        .doesNotContain("number 1 to ");
+  @AfterEach
+  void discardResults() {
+    consumeEventIds();
   }
 
   @Test
-  void refusesAnOverlapWhoseLastEventsIncludeADuplicate() throws IOException {
-    runSuccessfully("produce", config, writeInput("twice", IntStream.of(1, 2, 3, 4, 5, 6, 7, 7)));
+  void refusesOneSharedRowAtAnyIndexAndSkipsExactlyThatRow() throws IOException {
+    String producerId = produceAndFindId(writeRange("one", 0, 9_000));
+    Path input =
+        writeInput("one", IntStream.range(10_000, 19_000).map(id -> id == 15_000 ? 4_321 : id));
 
-    for (int[] ids : new int[][] {{4, 5, 6, 7, 7, 8}, {5, 6, 7, 7, 5}, {7, 8}}) {
-      assertThat(runForFailure("produce", config, writeInput("twice", IntStream.of(ids))))
-          .contains("overlaps");
-    }
+    assertThat(runForFailure("produce", config, input))
+        .contains("line 5002", "event number 4322", producerId, "same values", "Nothing was sent");
+    assertThat(consumeEventIds()).hasSize(9_000);
+
+    assertThat(runSuccessfully("produce", config, SKIP, input).errors())
+        .contains("Skipped 1 rows", "replay needs --skip-committed " + input);
+    assertThat(consumeEventIds()).hasSize(8_999).doesNotContain(4_321L).doesNotHaveDuplicates();
   }
 
   @Test
-  void refusesAnOverlapWhoseLastEventsAllRecur() throws IOException {
-    runSuccessfully("produce", config, writeInput("all", IntStream.of(1, 2, 3, 4, 5, 5, 6, 6)));
-    Path window = writeInput("all", IntStream.of(5, 5, 6, 6, 7));
-    assertThat(runCommand("produce", config, window).exitCode()).isOne();
+  void refusesReusedIdsWithOtherValuesUnlessTheProducerIdIsNamed() throws IOException {
+    runSuccessfully("produce", config, writeRows("daily", "1,1 2,2 3,3"));
+    Path nextDay = writeRows("daily", "1,7 2,8 3,9 4,9");
+
+    assertThat(runForFailure("produce", config, nextDay)).contains("line 2", "differ");
+    runSuccessfully("produce", config, "--producer-id=day-2", nextDay);
+    assertThat(runForFailure("produce", config, writeRows("daily", "5,1 4,9"))).contains("'day-2'");
+    assertThat(consumeEventIds()).containsExactly(1L, 2L, 3L, 1L, 2L, 3L, 4L);
   }
 
   @Test
-  void refusesAWindowThatHasEachRowTwiceAtDistantIndexes() throws IOException {
-    runSuccessfully("produce", config, writeInput("distant", IntStream.range(0, 100)));
-
-    IntStream ids = IntStream.range(0, 60).map(index -> 90 + index % 30);
-    assertThat(runForFailure("produce", config, writeInput("distant", ids))).contains("overlaps");
+  void sendsEqualValuesUnderOtherKeysAndRepeatedKeysWithinOneInput() throws IOException {
+    runSuccessfully("produce", config, writeRows("idle", "1,0 2,0 2,0 3,0"));
+    runSuccessfully("produce", config, writeRows("idle", "4,0 5,0"));
+    runSuccessfully("produce", config, writeRows("idle-2", "2,0 3,0"));
+    runSuccessfully("produce", config, writeFile("stream,event_id,x,y,label\nidle,3,0,5,1\n"));
+    runSuccessfully("produce", config, writeFile("stream,x,y\nidle,1,5\nidle,0,5\nidle,0,5\n"));
+    runSuccessfully("produce", config, writeFile("stream,x,y\nidle,2,5\nidle,0,5\nidle,0,5\n"));
+    assertThat(consumeEventIds()).hasSize(15);
   }
 
   @Test
-  void refusesAWindowWithReusedIdsWhoseRowsAreDuplicated() throws IOException {
-    runSuccessfully("produce", config, writeRows("status", "1,1 1,1 2,1 2,1 1,2 1,2 2,2 2,2"));
+  void keepsTheSkippedRowsOfAResumedInputOnEveryMachine() throws IOException {
+    runSuccessfully("produce", config, writeRange("kept", 2, 4));
+    runSuccessfully("produce", config, writeRange("kept", 6, 8));
+    runSuccessfully("produce", config, SKIP, writeRange("kept", 0, 8));
 
-    assertThat(runForFailure("produce", config, writeRows("status", "1,2 1,2 2,2 2,2 1,3 1,3")))
-        .contains("overlaps");
+    runSuccessfully("produce", config, writeRange("kept", 0, 9));
+    runSuccessfully("produce", config, getOtherMachine(), writeRange("kept", 0, 10));
+    assertThat(consumeEventIds()).containsExactly(2L, 3L, 6L, 7L, 0L, 1L, 4L, 5L, 8L, 9L);
   }
 
   @Test
-  void sendsFilesOfSensorsWhoseLastRowsRecur() throws IOException {
-    String idleRows = " 2,0 3,0 4,0 5,0 ";
-    for (String rows : List.of("0,1 1,1%s0,2 1,2%<s", "0,3 1,3%s0,4 1,4%<s0,5")) {
-      runSuccessfully("produce", config, writeRows("sensors", rows.formatted(idleRows).strip()));
-    }
-  }
-
-  @Test
-  @ExpectedFailure("the idle rows of sensors can have the same bytes")
-  void refusesAWindowWithReusedIdsWhoseSharedRowsAllRecur() throws IOException {
-    runSuccessfully("produce", config, writeRows("cycle", "1,1 1,2 2,0 3,0 4,0 5,0"));
-    Path window = writeRows("cycle", "2,0 3,0 4,0 5,0 1,3 1,4 2,0 3,0 4,0 5,0");
-    assertThat(runCommand("produce", config, window).exitCode()).isOne();
-  }
-
-  @Test
-  void refusesACopyWithChangedLeadingRowsOrInAnotherOrder() throws IOException {
-    runSuccessfully("produce", config, writeInput("copy", IntStream.range(0, 1000)));
-
-    IntStream changedIds = IntStream.range(0, 1000).map(id -> id < 20 ? -1 - id : id);
-    IntStream shuffledIds = IntStream.range(0, 1000).map(index -> (7 * index + 500) % 1000);
-    for (IntStream ids : List.of(changedIds, shuffledIds)) {
-      assertThat(runForFailure("produce", config, writeInput("copy", ids))).contains("overlaps");
-    }
-  }
-
-  @Test
-  void sendsDailyFilesWhoseRowsAreMostlyIdle() throws IOException {
-    for (int day = 1; day <= 3; day++) {
-      StringBuilder rows = new StringBuilder();
-      for (int id = 0; id < 300; id++) {
-        rows.append("%d,%d ".formatted(id, id < 12 ? 100 * day + id : 0));
-      }
-      runSuccessfully("produce", config, writeRows("daily", rows.toString().strip()));
-    }
-  }
-
-  @Test
-  void sendsFilesThatRequestTheSameConstantRowsManyTimes() throws IOException {
-    for (int day = 1; day <= 3; day++) {
-      IntStream leadingIds = IntStream.of(100 * day, 100 * day + 1);
-      IntStream ids = IntStream.concat(leadingIds, new Random(day).ints(2000, 0, 20));
-      runSuccessfully("produce", config, writeInput("constant", ids));
-    }
-  }
-
-  @Test
-  void sendsTheUncommittedRowsOfAnotherInput() throws Exception {
-    Path input = writeInput("rest", IntStream.range(0, 100));
+  void skipsByKeyIfRowsOfAKnownInputWereInsertedOrRemoved() throws IOException {
+    Path input = writeRows("moved", "1,1 2,2 3,3");
     runSuccessfully("produce", config, input);
-    String message = runForFailure("produce", config, writeInput("rest", IntStream.range(5, 100)));
-    String producerId = message.strip().replaceFirst("(?s).*of producer '([^']+)'.*", "$1");
-    // This leaves the range of 100 events and 5 committed ones, as a killed run does.
+
+    for (String rows : List.of("1,1 9,9 2,2 3,3 4,4", "3,3 4,4 5,5", "1,1 6,6")) {
+      Files.writeString(input, Files.readString(writeRows("moved", rows)));
+      assertThat(runForFailure("produce", config, input)).contains("does not start with", SKIP);
+      runForFailure("produce", config, getOtherMachine(), SKIP, input);
+      runSuccessfully("produce", config, SKIP, input);
+      runSuccessfully("produce", config, input);
+    }
+    assertThat(consumeEventIds()).containsExactly(1L, 2L, 3L, 9L, 4L, 5L, 6L);
+  }
+
+  @Test
+  void namesAnInputOfAnotherMachineAndComparesItsFirstAndLastEvent() throws IOException {
+    Path remote = writeRange("remote", 10, 20);
+    String producerId = produceAndFindId(remote, getOtherMachine());
+
+    for (Path input : List.of(writeRange("remote", 5, 11), writeRows("remote", "30,0 19,0"))) {
+      assertThat(runForFailure("produce", config, SKIP, input))
+          .contains(producerId, "not in this machine's index");
+    }
+    assertThat(runSuccessfully("produce", config, writeRange("remote", 40, 41)).errors())
+        .contains("only their first and last events are compared: '" + producerId);
+
+    runSuccessfully("produce", config, remote);
+    assertThat(runForFailure("produce", config, writeRange("remote", 13, 15))).contains("line 2");
+    assertThat(runSuccessfully("produce", config, SKIP, writeRange("remote", 15, 21)).errors())
+        .doesNotContain(producerId);
+    assertThat(consumeEventIds()).hasSize(12).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void skipsNoRowOfAnInputThatAnotherMachineHasContinued() throws IOException {
+    runSuccessfully("produce", config, writeRange("continued", 0, 10));
+    Path grown = writeRange("continued", 0, 20);
+    runSuccessfully("produce", config, getOtherMachine(), grown);
+    Path excerpt = writeInput("continued", IntStream.of(5, 15, 25));
+
+    assertThat(runForFailure("produce", config, SKIP, excerpt)).contains("another machine");
+    runSuccessfully("produce", config, grown);
+    runSuccessfully("produce", config, SKIP, excerpt);
+    assertThat(consumeEventIds()).hasSize(21).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void freesKeysOnlyIfTheirProducerIdMayBeReused() throws IOException {
+    String producerId = produceAndFindId(writeRange("reuse", 0, 10));
+    Path window = writeRange("reuse", 5, 8);
+    runSuccessfully("producer", "delete", config, producerId);
+    runForFailure("produce", config, window);
+
     runSuccessfully("producer", "delete", config, "--allow-reuse", producerId);
-    Path prefix = writeInput("rest", IntStream.range(0, 5));
-    runSuccessfully("produce", config, "--producer-id", producerId, prefix);
-
-    runSuccessfully("produce", config, writeInput("rest", IntStream.range(5, 100)));
+    runSuccessfully("produce", config, window);
+    assertThat(consumeEventIds()).hasSize(13);
   }
 
-  /** These tests change what all inputs share, so each has its own cluster. */
-  @Nested
-  class OwnCluster {
-    @RegisterExtension final SmallCluster ownCluster = new SmallCluster();
-
-    @Test
-    void refusesAnOverlapThatLacksARemovedFeature() throws IOException {
-      String config = ownCluster.getConfigOption();
-      runSuccessfully("produce", config, writeInput("removed", IntStream.range(0, 20)));
-      Path job = Files.writeString(directory.resolve("job.yaml"), "features: [{name: x}]");
-      runSuccessfully("job", "update", config, job);
-
-      Path window = removeLastColumn(writeInput("removed", IntStream.range(10, 30)));
-      assertThat(runForFailure("produce", config, window)).contains("7 to 10 are number 17 to 20");
-      Path otherValues = writeRows("removed", "15,0 16,0 17,0 18,0 19,0 20,0");
-      runSuccessfully("produce", config, removeLastColumn(otherValues));
-
-      runSuccessfully(
-          "produce", config, removeLastColumn(writeInput("removed", IntStream.range(40, 60))));
-      assertThat(runForFailure("produce", config, writeInput("removed", IntStream.range(55, 70))))
-          .contains("overlaps");
+  @Test
+  void reservesTheRowsOfARunningProcessAndFreesTheUncommittedOnesAfterAKill() throws Exception {
+    long firstCount = cluster.countEvents();
+    Path slow = writeRange("killed", 0, 100_000);
+    Path window = writeRange("killed", 1, 100_010);
+    try (JavaProcess _ =
+        JavaProcess.startCommand(directory.resolve("log"), "produce", config, "--rate=100", slow)) {
+      await().atMost(Duration.ofMinutes(2)).until(() -> cluster.countEvents() > firstCount + 2);
+      assertThat(runForFailure("produce", config, SKIP, window)).contains("A running produce");
     }
+    runSuccessfully("produce", config, SKIP, window);
+    assertThat(runForFailure("produce", config, slow)).contains("overlaps");
+    runSuccessfully("produce", config, SKIP, slow);
+    assertThat(consumeEventIds()).isEqualTo(LongStream.range(0, 100_010).boxed().toList());
+  }
 
-    @Test
-    void readsAndReplacesARangeOfFormatVersion13() throws Exception {
-      String config = ownCluster.getConfigOption();
-      runSuccessfully("produce", config, writeInput("old", IntStream.range(0, 20)));
-      try (Producer page = ownCluster.openProducer("csv-ranges-0")) {
-        // The id of 36 characters, its length, the event count and eight hashes.
-        page.commitCursor(ByteString.fromHex("0d").concat(page.getCursor().substring(1, 111)));
+  @Test
+  void checksEachRequestOfAPipeAgainstInputsThatWereSentMeanwhile() throws Exception {
+    long firstCount = cluster.countEvents();
+    Path log = directory.resolve("log");
+    try (JavaProcess produce = JavaProcess.startCommand(log, "produce", config, "-")) {
+      try (Writer input = produce.process().outputWriter(UTF_8)) {
+        input.append(HEADER + "pipe,1,1,5\npipe,2,2,5\n").flush();
+        await().atMost(Duration.ofMinutes(2)).until(() -> cluster.countEvents() == firstCount + 2);
+        runForFailure("produce", config, writeRows("pipe", "9,9 2,2"));
+        runSuccessfully("produce", config, writeRange("pipe", 5, 8));
+        input.append("pipe,6,6,5\n");
       }
-      assertThat(runForFailure("produce", config, writeInput("old", IntStream.range(10, 30))))
-          .contains("overlaps");
-
-      runSuccessfully("produce", config, writeInput("old", IntStream.range(0, 40)));
-      assertThat(runForFailure("produce", config, writeInput("old", IntStream.range(30, 50))))
-          .contains("overlaps");
+      assertThat(produce.process().waitFor()).isOne();
     }
+    assertThat(log).content().contains("line 4", "The first 2 events are committed");
+    assertThat(consumeEventIds()).containsExactly(1L, 2L, 5L, 6L, 7L);
   }
 
-  private static Path removeLastColumn(Path input) throws IOException {
-    return Files.writeString(input, Files.readString(input).replaceAll(",[y5]\n", "\n"));
+  @Test
+  void namesAnIndexDirectoryThatCannotBeWritten() throws IOException {
+    String option = "--index-directory=" + writeFile("");
+    assertThat(runForFailure("produce", config, option, writeRange("unwritable", 0, 1)))
+        .contains("--index-directory");
+    assertThat(consumeEventIds()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {13, 14})
+  void comparesTheLastEventInAPageOfAnEarlierRelease(int version) throws Exception {
+    String stream = "page-" + version;
+    EventColumnsBuilder builder = new EventColumnsBuilder();
+    IntStream.range(0, 3)
+        .forEach(id -> builder.addEvent(Event.createUnlabelled(stream, id, id, 5)));
+    var events = builder.takeColumns();
+    ByteArrayDataOutput page = ByteStreams.newDataOutput();
+    page.writeByte(version);
+    for (String producerId : List.of("unused", stream)) {
+      page.writeUTF(producerId);
+      page.writeLong(3);
+      for (int list = 0; list < 2; list++) {
+        LongStream.of(EventChecksums.hashEvents(events)).forEach(page::writeLong);
+        page.writeLong(0);
+      }
+      page.write(new byte[version == 13 ? 0 : 1 + 64 + 4 + 8 + 64 + 1 + 64]);
+    }
+    try (Producer input = cluster.openProducer(stream);
+        Producer firstPage = cluster.openProducer("csv-ranges-0")) {
+      input.send(events).get();
+      firstPage.commitCursor(ByteString.copyFrom(page.toByteArray()));
+    }
+
+    assertThat(runForFailure("produce", config, writeRange(stream, 2, 5)))
+        .contains("event number 3 of producer '" + stream);
+    runSuccessfully("produce", config, writeRange(stream, 3, 6));
+    runForFailure("produce", config, getOtherMachine(), writeRange(stream, 5, 7));
+    assertThat(consumeEventIds()).hasSize(6);
+  }
+
+  private String getOtherMachine() {
+    return "--index-directory=" + directory.resolve("other-machine");
+  }
+
+  private String produceAndFindId(Path input, String... options) {
+    Object[] arguments =
+        Stream.concat(Stream.of("produce", config, input), Stream.of(options)).toArray();
+    runSuccessfully(arguments);
+    return runSuccessfully(arguments).errors().replaceFirst("(?s).*Producer '([^']+)'.*", "$1");
+  }
+
+  private List<Long> consumeEventIds() {
+    return runSuccessfully("consume", config, "--until-end")
+        .output()
+        .lines()
+        .skip(1)
+        .map(line -> Long.valueOf(line.split(",", -1)[4]))
+        .toList();
   }
 
   /** Spaces separate the {@code rows}, which have the fields event_id and x. */
   private Path writeRows(String stream, String rows) throws IOException {
-    return Files.writeString(
-        Files.createTempFile(directory, stream, ".csv"),
-        "stream,event_id,x,y\n" + rows.replaceAll("(\\S+) ?", stream + ",$1,5\n"));
+    return writeFile(HEADER + rows.replaceAll("(\\S+) ?", stream + ",$1,5\n"));
+  }
+
+  private Path writeRange(String stream, int startId, int endId) throws IOException {
+    return writeInput(stream, IntStream.range(startId, endId));
   }
 
   private Path writeInput(String stream, IntStream ids) throws IOException {
-    return Files.writeString(
-        Files.createTempFile(directory, stream, ".csv"),
-        ids.mapToObj(id -> "%s,%d,%d,5\n".formatted(stream, id, id))
-            .collect(Collectors.joining("", "stream,event_id,x,y\n", "")));
+    return writeFile(
+        ids.mapToObj(id -> stream + "," + id + "," + id + ",5\n")
+            .collect(Collectors.joining("", HEADER, "")));
+  }
+
+  private Path writeFile(String content) throws IOException {
+    return Files.writeString(Files.createTempFile(directory, "events", ".csv"), content);
   }
 }

@@ -7,18 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.cli.JavaProcess;
 import io.ecstream.cli.SmallCluster;
-import io.ecstream.cli.csv.CsvOptions;
-import io.ecstream.cli.csv.EventCsvReader;
-import io.ecstream.cli.csv.InputSource;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.Event;
 import io.ecstream.client.EventColumnsBuilder;
 import io.ecstream.client.Producer;
 import io.ecstream.client.ProducerInspector;
-import io.ecstream.config.JobDescriptions;
 import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.protocol.v1.EventColumns;
-import io.ecstream.protocol.v1.JobDescription;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -26,7 +21,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -60,39 +54,24 @@ class ProduceAfterJobUpdateTest {
 
     Path reduced = writeFile("event_id,b\n1,20\n2,21\n3,22\n");
     assertThat(runForFailure("produce", config, reduced))
-        .contains("other feature columns", "--skip-committed", "--producer-id");
+        .contains("feature columns differ", "--skip-committed", "--producer-id");
     runSuccessfully("produce", config, "--skip-committed", reduced);
     runSuccessfully("produce", config, reduced);
     assertThat(cluster.countEvents()).isEqualTo(firstOffset + 3);
 
-    runSuccessfully("produce", config, writeFile("event_id,b\n1,30\n2,31\n"));
+    runSuccessfully("produce", config, writeFile("event_id,b\n4,20\n5,21\n"));
     assertThat(cluster.countEvents()).isEqualTo(firstOffset + 5);
-  }
-
-  @Test
-  void distinguishesFilesWithoutIdsByTheirRemainingFeatures() throws Exception {
-    updateJob("features: [{name: c}, {name: d}]");
-    runSuccessfully("produce", config, writeFile("c,d\n0,1\n"));
-    runSuccessfully("produce", config, writeFile("c,d\n0,2\n"));
-    updateJob("features: [{name: d}]");
-
-    for (String content : List.of("note,d\n,1\n", "note,d\n,2\n")) {
-      assertThat(runForFailure("produce", config, writeFile(content)))
-          .contains("other feature columns");
-    }
-    runSuccessfully("produce", config, writeFile("note,d\n,3\n"));
-    assertThat(cluster.countEvents()).isEqualTo(firstOffset + 3);
   }
 
   @Test
   void recognizesAFileWhoseFeaturesWereAllRenamed() throws Exception {
     updateJob("features: [{name: km}]");
-    runSuccessfully("produce", config, writeFile("event_id,km\n1,80\n2,81\n"));
+    runSuccessfully("produce", config, writeFile("event_id,km\n101,80\n102,81\n"));
     updateJob("features: [{name: distance}]");
 
-    assertThat(runForFailure("produce", config, writeFile("event_id,distance\n1,80\n2,81\n")))
-        .contains("other feature columns");
-    runSuccessfully("produce", config, writeFile("event_id,distance\n1,82\n2,83\n"));
+    assertThat(runForFailure("produce", config, writeFile("event_id,distance\n101,80\n102,81\n")))
+        .contains("feature columns differ");
+    runSuccessfully("produce", config, writeFile("event_id,distance\n103,80\n104,81\n"));
     assertThat(cluster.countEvents()).isEqualTo(firstOffset + 4);
   }
 
@@ -101,9 +80,7 @@ class ProduceAfterJobUpdateTest {
     EventColumnsBuilder builder = new EventColumnsBuilder();
     builder.addEvent(Event.createUnlabelled("concurrent", 1, 0, 0));
     EventColumns columns = builder.takeColumns();
-    LeadingEvent event =
-        new LeadingEvent(
-            columns, new EventFingerprint(0, PrefixDigest.hashEvents(columns), Map.of()));
+    FirstEvent event = new FirstEvent(columns);
     List<String> producerIds =
         Stream.of("a", "b", "c", "d", "e")
             .map(letter -> letter.repeat(Producer.MAX_CURSOR_BYTES / 3))
@@ -111,7 +88,7 @@ class ProduceAfterJobUpdateTest {
     ClientConfig clientConfig = ClientConfigs.create(cluster.getCluster().getConfig());
     try (ProducerInspector inspector = new ProducerInspector(clientConfig);
         ExecutorService executor = Executors.newCachedThreadPool()) {
-      InputIndex index = new InputIndex(clientConfig, inspector);
+      InputRegistry index = new InputRegistry(clientConfig, inspector);
       List<Future<String>> commits = new ArrayList<>();
       for (String producerId : producerIds) {
         commits.add(
@@ -129,12 +106,12 @@ class ProduceAfterJobUpdateTest {
   }
 
   @Test
-  void sendsANewFileWithTheEventIdsOfADeletedProducer() throws Exception {
+  void sendsANewFileAfterAllDerivedIdsWereDeleted() throws Exception {
     updateJob("features: [{name: h}]");
-    runSuccessfully("produce", config, writeFile("event_id,h\n1,70\n2,71\n"));
+    runSuccessfully("produce", config, writeFile("event_id,h\n201,70\n202,71\n"));
     runSuccessfully("producer", "delete", config, "--prefix=csv-");
 
-    runSuccessfully("produce", config, writeFile("event_id,h\n1,72\n2,73\n"));
+    runSuccessfully("produce", config, writeFile("event_id,h\n203,72\n204,73\n"));
     assertThat(cluster.countEvents()).isEqualTo(firstOffset + 4);
   }
 
@@ -142,14 +119,14 @@ class ProduceAfterJobUpdateTest {
   void comparesTheColumnsOfAddedFeatures() throws Exception {
     updateJob("features: [{name: e}]");
     updateJob("features: [{name: e}, {name: f}]");
-    String content = "event_id,e,f,later\n1,40,50,0\n2,41,51,0\n";
+    String content = "event_id,e,f,later\n301,40,50,0\n302,41,51,0\n";
     runSuccessfully("produce", config, writeFile(content));
     Path different = writeFile(content.replace("51", "59"));
     assertThat(runForFailure("produce", config, different)).contains("differs", "--producer-id");
 
     updateJob("features: [{name: later}, {name: f}, {name: e}]");
     assertThat(runForFailure("produce", config, different)).contains("differs");
-    runSuccessfully("produce", config, writeFile(content + "3,42,52,0\n"));
+    runSuccessfully("produce", config, writeFile(content + "303,42,52,0\n"));
     assertThat(cluster.countEvents()).isEqualTo(firstOffset + 3);
   }
 
@@ -179,17 +156,18 @@ class ProduceAfterJobUpdateTest {
   @Test
   void sendsTheLaterRowsOfAFileWithTheCurrentIdAndLabelColumns() throws Exception {
     String job = "{features: [{name: i}], columns: {event_id: %s, label: %s}}";
-    String content = "order,box,late_15,late_30,i\n1,11,1,0,90\n2,12,1,1,91\n";
+    String content = "order,box,late_15,late_30,i\n41,51,1,0,90\n42,52,1,1,91\n";
     updateJob(job.formatted("order", "late_15"));
     Path input = writeFile(content);
     runSuccessfully("produce", config, input);
     updateJob(job.formatted("box", "late_30"));
 
-    String longer = content + "3,13,1,0,92\n";
-    runForFailure("produce", config, Files.writeString(input, longer.replace("12,1,", "12,0,")));
-    runSuccessfully("produce", config, Files.writeString(input, longer));
-    runSuccessfully("produce", config, writeFile(longer + "4,14,,0,93\n"));
-    assertThat(listIdsAndLabels()).containsExactly("1:1", "2:1", "13:0", "14:0");
+    String longer = content + "43,53,1,0,92\n";
+    runForFailure("produce", config, Files.writeString(input, longer.replace("52,1,", "52,0,")));
+    assertThat(runSuccessfully("produce", config, Files.writeString(input, longer)).errors())
+        .containsPattern("--input-epoch \\S+=\\d+,\\d+@2\n");
+    runSuccessfully("produce", config, writeFile(longer + "44,54,,0,93\n"));
+    assertThat(listIdsAndLabels()).containsExactly("41:1", "42:1", "53:0", "54:0");
   }
 
   @Test
@@ -284,24 +262,6 @@ class ProduceAfterJobUpdateTest {
     runSuccessfully(
         "produce", config, writeFile("event_id,status,u\n801,late,810\n802,early,811\n"));
     assertThat(listIdsAndLabels()).containsExactly("801:1", "802:0");
-  }
-
-  @Test
-  void readsBothLeadingEventsOfAFileIfARequestHoldsOnlyOne() throws Exception {
-    Path input = writeFile("x,y\n1,2\n3,4\n5,6\n");
-    assertThat(readLeadingEvents(input, 1)).hasSize(2).isEqualTo(readLeadingEvents(input, 500));
-  }
-
-  private static List<LeadingEvent> readLeadingEvents(Path input, int maxRequestEvents)
-      throws Exception {
-    JobDescription.Builder job = JobDescriptions.describeJob(SmallCluster.JOB).toBuilder();
-    List<JobDescription> jobs = List.of(job.setMaxRequestEvents(maxRequestEvents).build());
-    CsvOptions options = new CsvOptions();
-    try (InputSource source = InputSource.open(input);
-        EventCsvReader reader = InputLayout.openReader(source, options, jobs)) {
-      return new InputMatcher(reader, false)
-          .readLeadingEvents(InputLayout.listLayouts(reader.getHeader(), jobs).getFirst());
-    }
   }
 
   /** Returns event_id:label of each result since the test's start. */

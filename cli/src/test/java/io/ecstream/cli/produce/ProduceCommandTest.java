@@ -4,21 +4,17 @@ import static io.ecstream.cli.CommandResult.runForFailure;
 import static io.ecstream.cli.CommandResult.runSuccessfully;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.cli.JavaProcess;
 import io.ecstream.cli.Main;
 import io.ecstream.cli.SmallCluster;
-import io.ecstream.cli.producer.LegacyInputMarker;
 import io.ecstream.client.Event;
 import io.ecstream.client.EventColumnsBuilder;
 import io.ecstream.client.Producer;
-import io.ecstream.config.JobFile;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
-import io.ecstream.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.Writer;
@@ -149,20 +145,13 @@ class ProduceCommandTest {
   }
 
   @Test
-  void resumesACursorThatHashedZeroPaddedIdsAsIntegers() throws Exception {
-    commitWithVersion1Cursor("", 7, 8);
-    runSuccessfully("produce", config, writeInput("old,007,1,1,5\nold,+8,1,1,5\nold,9,1,1,5\n"));
-    assertThat(consumeEventIds()).containsExactly(7L, 8L, 9L);
-  }
-
-  @Test
   void numbersTheRowsOfAFileWithOnlyFeaturesAndRecognizesAnInsertedRow() throws IOException {
     Path input = Files.writeString(directory.resolve("events.csv"), "x,y\n71,1\n\n72,1\n");
     assertThat(runSuccessfully("produce", config, input).errors()).contains("only scored");
     runForFailure(
         "produce",
         config,
-        Files.writeString(directory.resolve("copy.csv"), "x,y\n70,1\n71,1\n72,1\n"));
+        Files.writeString(directory.resolve("copy.csv"), "x,y\n71,1\n70,1\n72,1\n"));
     assertThat(consumeEventIds()).containsExactly(0L, 1L);
   }
 
@@ -198,7 +187,7 @@ class ProduceCommandTest {
 
     for (String rows : List.of("first,1,0,9,5\n", "", "first,0,0,1,5\nfirst,1,0,1,5\n")) {
       assertThat(runForFailure("produce", config, writeInput(rows + laterRows)))
-          .contains("does not start with the 3 events");
+          .contains("overlaps", "Nothing was sent");
     }
     assertThat(consumeEventIds()).containsExactly(1L, 2L, 3L);
   }
@@ -237,64 +226,16 @@ class ProduceCommandTest {
   }
 
   @Test
-  @ExpectedFailure("a cursor of 0.2.0 or 0.3.0 has no hash of the text ids")
   void distinguishesZeroPaddedIdsUnderAVersion1Cursor() throws Exception {
     commitWithVersion1Cursor("", 21, 22);
-    runForFailure("produce", config, writeInput("old,021,1,1,5\nold,022,1,1,5\n"));
-  }
+    String rows = "old,021,1,1,5\nold,+22,1,1,5\n";
+    assertThat(runForFailure("produce", config, writeInput(rows)))
+        .contains("007 from 7", "--skip-committed");
 
-  @Test
-  void refusesTheIdUnderWhichRelease020WouldRepeatAResumedInput() throws Exception {
-    String producerId = commitWithVersion1Cursor("", 31, 32);
-    commitWithVersion1Cursor("-2", 31, 34);
-    runSuccessfully("produce", config, writeInput("old,31,1,1,5\nold,32,1,1,5\nold,33,1,1,5\n"));
-
-    // Release 0.2.0 opens these ids in order, until one has its own cursor or no events.
-    cluster.openProducer(producerId).close();
-    cluster.openProducer(producerId + "-2").close();
-    assertThatThrownBy(() -> cluster.openProducer(producerId + "-3").close())
-        .hasMessageContainingAll("0.2.0", producerId);
-    runSuccessfully("produce", config, writeInput("old,31,1,1,5\nold,34,1,1,5\nold,35,1,1,5\n"));
-    assertThat(consumeEventIds()).containsExactly(31L, 32L, 31L, 34L, 33L, 35L);
-  }
-
-  @Test
-  @ExpectedFailure(
-      "the id that 0.2.0 derives from a labelled event is unrelated to the current one")
-  void refusesTheIdUnderWhichRelease020WouldRepeatALabelledInput() throws Exception {
-    runSuccessfully("produce", config, writeInput("old,41,1,1,5\n"));
-    EventColumnsBuilder builder = new EventColumnsBuilder();
-    builder.addEvent(new Event("old", 41, 1, 1, new double[] {1, 5}));
-    String producerId = "csv-" + formatHash(builder.takeColumns());
-    assertThatThrownBy(() -> cluster.openProducer(producerId).close())
-        .hasMessageContaining("0.2.0");
-  }
-
-  @Test
-  void refusesAnInputThatMayHaveAVersion1CursorOnceItLacksAFeature() throws Exception {
-    commitWithVersion1Cursor("", 11, 12);
-    Path job = Files.writeString(directory.resolve("job.yaml"), "features: [{name: y}]");
-    runSuccessfully("job", "update", config, job);
-    Path reduced = directory.resolve("reduced.csv");
-    try {
-      Files.writeString(reduced, "stream,event_id,label,y\nold,11,1,5\nold,12,1,5\n");
-      assertThat(runForFailure("produce", config, reduced))
-          .contains("inputs that ecstream 0.2.0 sent", "--producer-id");
-      runSuccessfully("produce", config, writeInput("old,13,1,1,5\n"));
-
-      // An update through the API leaves the marker unused.
-      runSuccessfully("producer", "delete", config, "--allow-reuse", LegacyInputMarker.PRODUCER_ID);
-      assertThat(runForFailure("produce", config, reduced))
-          .contains("inputs that ecstream 0.2.0 sent");
-
-      runSuccessfully("producer", "delete", config, LegacyInputMarker.PRODUCER_ID);
-      Files.writeString(reduced, "stream,event_id,label,y\nold,14,1,5\n");
-      runSuccessfully("produce", config, reduced);
-    } finally {
-      runSuccessfully(
-          "job", "update", config, Files.writeString(job, JobFile.format(SmallCluster.JOB)));
-    }
-    assertThat(consumeEventIds()).containsExactly(11L, 12L, 13L, 14L);
+    runSuccessfully("produce", config, "--skip-committed", writeInput(rows));
+    runSuccessfully("produce", config, writeInput(rows + "old,23,1,1,5\n"));
+    runForFailure("produce", config, writeInput("old,21,1,1,5\nold,22,1,1,5\nold,23,1,1,5\n"));
+    assertThat(consumeEventIds()).containsExactly(21L, 22L, 23L);
   }
 
   private static String commitWithVersion1Cursor(String idSuffix, long... eventIds)

@@ -2,7 +2,8 @@ package io.ecstream.cli.produce;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
-import io.ecstream.cli.producer.LegacyInputMarker;
+import io.ecstream.cli.index.InputProgress;
+import io.ecstream.cli.index.ProducerStates;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.ClientException;
 import io.ecstream.client.Producer;
@@ -25,34 +26,34 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Maps the path and the leading events of an input to the producer ids that have sent them. The
+ * Maps the path and the first event of an input to the producer ids that have sent them. The
  * entries are the cursors of producer ids without events; docs/formats.md has their formats.
  *
- * <p>The first event determines the id, and the second has an alias for it. The key of an alias is
- * the event's stream and id, because a job update can remove any feature. Inputs whose event ids
- * restart share a key, so its value is an append-only list of pages. Release 0.3.0 finds an input
- * only by these two, so they are also written for an input that has a path.
+ * <p>The first event determines the id. If it was corrected, it has an alias for that id. The key
+ * of an alias is the event's stream and id, which several inputs can share, so its value is an
+ * append-only list of pages.
  */
-record InputIndex(ClientConfig config, ProducerInspector inspector) {
-  private record Alias(String producerId, EventFingerprint fingerprint) {}
+record InputRegistry(ClientConfig config, ProducerInspector inspector) implements ProducerStates {
+  private record Alias(String producerId, ByteString eventHash) {}
+
+  /** The prefix of every producer id that {@code produce} derives. */
+  static final String ID_PREFIX = "csv-";
 
   private static final ByteString ALIAS_FORMAT_VERSION = ByteString.copyFrom(new byte[] {7});
   private static final ByteString PATH_FORMAT_VERSION = ByteString.copyFrom(new byte[] {10});
   private static final long FIRST_BACKOFF_MILLIS = 50;
   private static final long MAX_BACKOFF_MILLIS = 5_000;
 
-  /** Returns the ids with committed events whose input had {@code realPath} or a leading event. */
-  List<CommittedState> fetchProducers(@Nullable Path realPath, List<LeadingEvent> leadingEvents)
+  /** Returns the ids with committed events whose input had {@code realPath} or that first event. */
+  List<CommittedState> fetchProducers(@Nullable Path realPath, FirstEvent firstEvent)
       throws IOException, InterruptedException {
-    Set<String> baseIds = new LinkedHashSet<>(leadingEvents.getFirst().deriveLabelledIds());
-    for (LeadingEvent event : leadingEvents) {
-      baseIds.add(event.deriveProducerId());
-      baseIds.addAll(fetchAliasIds(event));
-    }
+    Set<String> baseIds = new LinkedHashSet<>(firstEvent.deriveLabelledIds());
+    baseIds.add(firstEvent.deriveProducerId());
+    baseIds.addAll(fetchAliasIds(firstEvent));
     Set<CommittedState> producers = new LinkedHashSet<>();
     fetchPathProducer(realPath).ifPresent(producers::add);
     for (String baseId : baseIds) {
-      // Release 0.2.0 appended -2, -3 and so on for further inputs with the same first event.
+      // Further inputs with the same first event have the suffixes -2, -3 and so on.
       CommittedState state = fetchExisting(baseId);
       for (int ordinal = 2; state.committedSequence() > 0; ordinal++) {
         producers.add(state);
@@ -73,71 +74,44 @@ record InputIndex(ClientConfig config, ProducerInspector inspector) {
         : Optional.of(fetchExisting(producerId.toStringUtf8()));
   }
 
-  /** Returns whether {@code producerId} has sent the stream and id of a leading event. */
-  boolean hasLeadingEventId(String producerId, List<LeadingEvent> leadingEvents)
+  @Override
+  public @Nullable InputProgress fetchProgress(String producerId) throws InterruptedException {
+    CommittedState state = fetchUnlessDeleted(producerId);
+    return state == null ? null : InputCursor.parseCursor(state).progress();
+  }
+
+  @Override
+  public void fenceProducer(String producerId) throws InterruptedException {
+    Producer.open(config, producerId).close();
+  }
+
+  /** Maps {@code realPath} and {@code firstEvent} to {@code producerId}. */
+  void commitInput(@Nullable Path realPath, FirstEvent firstEvent, String producerId)
       throws IOException, InterruptedException {
-    for (LeadingEvent event : leadingEvents) {
-      if (fetchAliases(event).stream().anyMatch(alias -> alias.producerId().equals(producerId))) {
-        return true;
-      }
+    if (!producerId.startsWith(firstEvent.deriveProducerId())) {
+      commitAlias(firstEvent, producerId);
     }
-    return false;
-  }
-
-  /** Returns whether {@code producerId} has sent one of {@code leadingEvents}. */
-  boolean hasLeadingEvent(String producerId, List<LeadingEvent> leadingEvents)
-      throws IOException, InterruptedException {
-    return fetchProducers(null, leadingEvents).stream()
-        .anyMatch(state -> state.producerId().equals(producerId));
-  }
-
-  /** Returns whether the cluster has inputs of release 0.2.0, which have no alias. */
-  boolean hasLegacyInputs() throws InterruptedException {
-    CommittedState marker = fetchUnlessDeleted(LegacyInputMarker.PRODUCER_ID);
-    if (marker == null || marker.cursor().isEmpty()) {
-      return false;
-    }
-    // The sources also report a cursor for an unused marker, which must exist to be deleted.
-    updateCursor(marker.producerId(), _ -> marker.cursor());
-    return true;
-  }
-
-  /** Maps {@code realPath} and the leading events to {@code producerId}. */
-  void commitInput(@Nullable Path realPath, List<LeadingEvent> leadingEvents, String producerId)
-      throws IOException, InterruptedException {
-    if (!leadingEvents.getFirst().deriveProducerId().equals(producerId)) {
-      commitAlias(leadingEvents.getFirst(), producerId);
-    }
-    commitInput(realPath, leadingEvents.getLast(), producerId);
-  }
-
-  /** Maps {@code realPath} and {@code event} to {@code producerId}. */
-  void commitInput(@Nullable Path realPath, LeadingEvent event, String producerId)
-      throws IOException, InterruptedException {
-    commitAlias(event, producerId);
     ByteString cursor = PATH_FORMAT_VERSION.concat(ByteString.copyFromUtf8(producerId));
     if (realPath != null && !fetchExisting(derivePathId(realPath)).cursor().equals(cursor)) {
       updateCursor(derivePathId(realPath), _ -> cursor);
     }
   }
 
-  private void commitAlias(LeadingEvent event, String producerId)
+  private void commitAlias(FirstEvent event, String producerId)
       throws IOException, InterruptedException {
     ByteString.Output bytes = ByteString.newOutput();
     DataOutputStream output = new DataOutputStream(bytes);
     output.writeUTF(producerId);
-    event.fingerprint().writeFields(output);
+    output.writeInt(0);
+    event.computeHash().writeTo(output);
+    output.writeByte(0);
     ByteString entry = bytes.toByteString();
     for (int pageIndex = 0; ; pageIndex++) {
       CommittedState page = fetchUnlessDeleted(event.deriveAliasPageId(pageIndex));
       if (page == null) {
         continue;
       }
-      boolean exists =
-          parseAliases(page).stream()
-              .anyMatch(
-                  alias -> alias.producerId().equals(producerId) && isExactMatch(alias, event));
-      if (exists
+      if (parseAliases(page).contains(new Alias(producerId, event.computeHash()))
           || (appendEntry(page.cursor(), entry).endsWith(entry)
               && updateCursor(page.producerId(), cursor -> appendEntry(cursor, entry))
                   .endsWith(entry))) {
@@ -146,29 +120,20 @@ record InputIndex(ClientConfig config, ProducerInspector inspector) {
     }
   }
 
-  /** Returns the producer ids of the inputs that had {@code event}, exact matches first. */
-  List<String> fetchAliasIds(LeadingEvent event) throws IOException, InterruptedException {
+  /** Returns the producer ids for which {@code event} has an alias. */
+  List<String> fetchAliasIds(FirstEvent event) throws IOException, InterruptedException {
     List<String> producerIds = new ArrayList<>();
-    for (Alias alias : fetchAliases(event)) {
-      if (alias.fingerprint().matchesEvent(event.fingerprint())) {
-        producerIds.add(isExactMatch(alias, event) ? 0 : producerIds.size(), alias.producerId());
-      }
-    }
-    return producerIds;
-  }
-
-  /** Returns the aliases of all events with the stream and id of {@code event}. */
-  private List<Alias> fetchAliases(LeadingEvent event) throws IOException, InterruptedException {
-    List<Alias> aliases = new ArrayList<>();
     for (int pageIndex = 0; ; pageIndex++) {
       CommittedState page = fetchUnlessDeleted(event.deriveAliasPageId(pageIndex));
       if (page == null) {
         continue;
       }
       if (page.cursor().isEmpty()) {
-        return aliases;
+        return producerIds;
       }
-      aliases.addAll(parseAliases(page));
+      parseAliases(page).stream()
+          .filter(alias -> alias.eventHash().equals(event.computeHash()))
+          .forEach(alias -> producerIds.add(alias.producerId()));
     }
   }
 
@@ -194,15 +159,11 @@ record InputIndex(ClientConfig config, ProducerInspector inspector) {
     return extended.size() <= Producer.MAX_CURSOR_BYTES ? extended : page;
   }
 
-  private static boolean isExactMatch(Alias alias, LeadingEvent event) {
-    return alias.fingerprint().eventHash().equals(event.fingerprint().eventHash());
-  }
-
   private CommittedState fetchExisting(String producerId) throws InterruptedException {
     CommittedState state = fetchUnlessDeleted(producerId);
     if (state == null) {
       throw new IllegalArgumentException(
-          "an input with this path or one of these first two events was sent, and its producer id '%1$s' was deleted, so the events cannot be compared. Nothing was sent. To send all of the input as new events, pass an unused --producer-id, or run 'ecstream producer delete --allow-reuse %1$s'"
+          "an input with this path or first event was sent, and its producer id '%1$s' was deleted, so the events cannot be compared. Nothing was sent. To send all of the input as new events, pass an unused --producer-id, or run 'ecstream producer delete --allow-reuse %1$s'"
               .formatted(producerId));
     }
     return state;
@@ -223,13 +184,17 @@ record InputIndex(ClientConfig config, ProducerInspector inspector) {
     List<Alias> aliases = new ArrayList<>();
     DataInputStream input = new DataInputStream(readEntry(page, ALIAS_FORMAT_VERSION).newInput());
     while (input.available() > 0) {
-      aliases.add(new Alias(input.readUTF(), EventFingerprint.readFields(input)));
+      String producerId = input.readUTF();
+      input.skipNBytes(Integer.BYTES);
+      aliases.add(
+          new Alias(producerId, ByteString.copyFrom(input.readNBytes(PrefixDigest.HASH_BYTES))));
+      input.skipNBytes((long) input.readUnsignedByte() * Long.BYTES);
     }
     return aliases;
   }
 
   /** Returns the cursor of {@code state} without its format version; empty if it has none. */
-  static ByteString readEntry(CommittedState state, ByteString formatVersion) {
+  private static ByteString readEntry(CommittedState state, ByteString formatVersion) {
     ByteString cursor = state.cursor();
     if (!cursor.isEmpty() && !cursor.startsWith(formatVersion)) {
       throw new CursorVersionException(state);
@@ -240,8 +205,6 @@ record InputIndex(ClientConfig config, ProducerInspector inspector) {
   private static String derivePathId(Path realPath) {
     String hash =
         Hashing.sha256().hashString(realPath.toString(), StandardCharsets.UTF_8).toString();
-    return LegacyInputMarker.CSV_ID_PREFIX
-        + "path-"
-        + hash.substring(0, 2 * PrefixDigest.HASH_BYTES);
+    return ID_PREFIX + "path-" + hash.substring(0, 2 * PrefixDigest.HASH_BYTES);
   }
 }

@@ -1,22 +1,23 @@
 package io.ecstream.cli.produce;
 
 import com.google.protobuf.ByteString;
-import io.ecstream.cli.producer.LegacyInputMarker;
 import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.protocol.v1.EventColumns;
 import java.util.HexFormat;
 import java.util.List;
 
 /**
- * One of the first two events of an input, which identify it apart from labels and weights. A row
- * of empty values is none.
+ * The first event of an input, which identifies it apart from its label and weight. A row of empty
+ * values is none.
  */
-record LeadingEvent(EventColumns hashedColumns, EventFingerprint fingerprint) {
-  static final int MAX_COUNT = 2;
+record FirstEvent(EventColumns hashedColumns) {
+  ByteString computeHash() {
+    return hashWithoutLabel(hashedColumns);
+  }
 
   /** Returns the default producer id of an input that starts with this event. */
   String deriveProducerId() {
-    return formatId(fingerprint.eventHash());
+    return formatId(computeHash());
   }
 
   /** Returns the ids that release 0.2.0 may have derived, which include label and weight. */
@@ -35,7 +36,7 @@ record LeadingEvent(EventColumns hashedColumns, EventFingerprint fingerprint) {
   }
 
   /** The hash also omits the sample weight. */
-  static ByteString hashWithoutLabel(EventColumns event) {
+  private static ByteString hashWithoutLabel(EventColumns event) {
     return PrefixDigest.hashEvents(
         replaceLabel(event, Double.NaN).toBuilder().clearSampleWeights().build());
   }
@@ -47,6 +48,6 @@ record LeadingEvent(EventColumns hashedColumns, EventFingerprint fingerprint) {
   }
 
   private static String formatId(ByteString hash) {
-    return LegacyInputMarker.CSV_ID_PREFIX + HexFormat.of().formatHex(hash.toByteArray());
+    return InputRegistry.ID_PREFIX + HexFormat.of().formatHex(hash.toByteArray());
   }
 }

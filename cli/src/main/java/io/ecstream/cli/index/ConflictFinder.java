@@ -1,0 +1,89 @@
+package io.ecstream.cli.index;
+
+import io.ecstream.cli.index.Conflict.Status;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether an entry of another input counts. An instance caches the cluster's answers, so it
+ * is valid for one acquisition of the lock.
+ *
+ * <pre>
+ * The entry's producer id                          The entry
+ * has committed its row, by the cursor's token     COMMITTED
+ * has a running process that may commit it         RUNNING
+ * has committed rows that the index lacks          UNVERIFIED
+ * is deleted, and the entry's run ended normally   COMMITTED
+ * is deleted, and that run was killed              UNVERIFIED
+ * otherwise                                        does not count
+ * </pre>
+ */
+final class ConflictFinder {
+  /**
+   * @param committedEnds null unless the index has every committed row
+   */
+  private record ProducerView(
+      boolean isDeleted, @Nullable Map<Integer, Long> committedEnds, boolean isRunning) {}
+
+  private final KeyIndex index;
+  private final ProducerStates states;
+  private final Map<String, ProducerView> viewsByProducer = new HashMap<>();
+
+  ConflictFinder(KeyIndex index, ProducerStates states) {
+    this.index = index;
+    this.states = states;
+  }
+
+  /** Returns null if {@code entry} does not count. */
+  @Nullable Status findStatus(KeyEntry entry) throws IOException, InterruptedException {
+    Reservation reservation = index.getReservation(entry.reservation());
+    if (entry.row() >= reservation.endRow()) {
+      return null;
+    }
+    String producerId = reservation.producerId();
+    ProducerView view = viewsByProducer.get(producerId);
+    if (view == null) {
+      view = fetchView(producerId);
+      viewsByProducer.put(producerId, view);
+    }
+    Map<Integer, Long> committedEnds = view.committedEnds();
+    if (view.isDeleted()) {
+      return reservation.isSettled() ? Status.COMMITTED : Status.UNVERIFIED;
+    } else if (committedEnds == null) {
+      return Status.UNVERIFIED;
+    } else if (entry.row() < committedEnds.getOrDefault(reservation.number(), 0L)) {
+      return Status.COMMITTED;
+    } else if (reservation.isSettled()) {
+      return null;
+    } else if (view.isRunning()) {
+      return Status.RUNNING;
+    }
+    // The last requests of a killed process can still be committed, until it is fenced.
+    states.fenceProducer(producerId);
+    InputProgress progress = states.fetchProgress(producerId);
+    if (progress != null) {
+      index.settleFencedReservations(producerId, progress);
+    }
+    viewsByProducer.put(producerId, createView(producerId, progress, false));
+    return findStatus(entry);
+  }
+
+  /** Tests the locks first, because a process that has ended cannot start to run again. */
+  private ProducerView fetchView(String producerId) throws IOException, InterruptedException {
+    boolean isRunning = false;
+    for (Reservation reservation : index.listReservations(producerId)) {
+      isRunning |= index.isRunning(reservation);
+    }
+    return createView(producerId, states.fetchProgress(producerId), isRunning);
+  }
+
+  private ProducerView createView(
+      String producerId, @Nullable InputProgress progress, boolean isRunning) {
+    return new ProducerView(
+        progress == null,
+        progress == null ? null : index.findCommittedEnds(producerId, progress),
+        isRunning);
+  }
+}

@@ -1,0 +1,193 @@
+package io.ecstream.cli.index;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The use of the index by one run of {@code produce}, in this order:
+ *
+ * <ol>
+ *   <li>Unless {@link #isIndexed}, {@link #addCommittedRows} and then {@link
+ *       #confirmCommittedRows}.
+ *   <li>{@link #startRun}, whose token goes into every cursor.
+ *   <li>{@link #reserveRows} for each row before it is sent.
+ *   <li>{@link #recordOpening} once the producer id is open, before anything is sent.
+ *   <li>{@link #finishRun} once every request is acknowledged.
+ * </ol>
+ *
+ * <p>The process may be killed at any point: the cursor in the cluster says which entries count.
+ */
+public final class IndexSession implements Closeable {
+  /** A row of the input, at {@code index}. {@code fieldsHash} covers all of its parsed fields. */
+  public record Row(long index, long line, EventKey key, long fieldsHash) {}
+
+  /** Receives the rows whose keys another input has. */
+  public interface ConflictHandler {
+    /** Returns to skip {@code row}, or throws to refuse the input. */
+    void handleConflict(Row row, Conflict conflict);
+  }
+
+  final KeyIndex index;
+
+  private final ProducerStates states;
+  private final String producerId;
+
+  /** The number of the reservation to which rows are added, or 0. */
+  private int number;
+
+  private volatile boolean isOpened;
+
+  public IndexSession(Path directory, ProducerStates states, String producerId) throws IOException {
+    this.index = new KeyIndex(directory);
+    this.states = states;
+    this.producerId = producerId;
+  }
+
+  /** Returns whether the index has every row that {@code inputId} has committed. */
+  public boolean isIndexed(String inputId, InputProgress progress)
+      throws IOException, InterruptedException {
+    return index.callLocked(() -> index.findCommittedEnds(inputId, progress) != null);
+  }
+
+  /**
+   * Returns the producer ids that have no reservation up to their row count, without a call to the
+   * cluster.
+   */
+  public List<String> listAbsentInputs(Map<String, Long> rowCountsByInput)
+      throws IOException, InterruptedException {
+    return index.callLocked(
+        () ->
+            rowCountsByInput.entrySet().stream()
+                .filter(
+                    input ->
+                        index.listReservations(input.getKey()).stream()
+                            .noneMatch(reservation -> reservation.endRow() >= input.getValue()))
+                .map(Map.Entry::getKey)
+                .toList());
+  }
+
+  /** Adds rows from the start of the input, which may turn out to be the committed ones. */
+  public void addCommittedRows(List<Row> rows) throws IOException, InterruptedException {
+    index.runLocked(
+        () -> {
+          if (number == 0) {
+            number = index.createReservation(producerId, createToken(), 0, 0).number();
+          }
+          addRows(rows, null);
+        });
+  }
+
+  /** Records that the added rows are those of {@code progress}. */
+  public void confirmCommittedRows(InputProgress progress)
+      throws IOException, InterruptedException {
+    index.runLocked(
+        () -> {
+          index.storeReservation(
+              new Reservation(
+                  number, producerId, progress.token(), 0, 0, progress.rowCount(), true));
+          number = 0;
+        });
+  }
+
+  /** Starts the reservation of the rows after {@code progress}, and returns its token. */
+  public long startRun(InputProgress progress) throws IOException, InterruptedException {
+    return index.callLocked(
+        () -> {
+          Reservation parent = index.findReservation(producerId, progress.token());
+          Reservation reservation =
+              index.createReservation(
+                  producerId,
+                  createToken(),
+                  parent == null ? 0 : parent.number(),
+                  progress.rowCount());
+          number = reservation.number();
+          return reservation.token();
+        });
+  }
+
+  /**
+   * Durably reserves the keys of {@code rows}, except for those that {@code handler} receives.
+   *
+   * @param handler null to reserve every key, without a comparison with other inputs
+   */
+  public void reserveRows(List<Row> rows, @Nullable ConflictHandler handler)
+      throws IOException, InterruptedException {
+    index.runLocked(
+        () -> {
+          try {
+            addRows(rows, handler);
+          } catch (RuntimeException e) {
+            // Within this lock, or two parallel runs could each refuse because of the other.
+            releaseUnlessOpened();
+            throw e;
+          }
+        });
+  }
+
+  /** Records that the producer id was opened at {@code progress}, which fenced earlier runs. */
+  public void recordOpening(InputProgress progress) throws IOException, InterruptedException {
+    isOpened = true;
+    index.runLocked(() -> index.settleFencedReservations(producerId, progress));
+  }
+
+  /** Records that the run has committed {@code rowCount} rows, and has no unanswered request. */
+  public void finishRun(long rowCount) throws IOException, InterruptedException {
+    index.runLocked(
+        () -> index.storeReservation(index.getReservation(number).settleAtRow(rowCount)));
+  }
+
+  private void addRows(List<Row> rows, @Nullable ConflictHandler handler)
+      throws IOException, InterruptedException {
+    ConflictFinder finder = new ConflictFinder(index, states);
+    List<KeyEntry> entries = new ArrayList<>();
+    for (Row row : rows) {
+      entries.clear();
+      index.keys.findEntries(row.key(), entries);
+      int fieldsHash = (int) (row.fieldsHash() >>> Integer.SIZE);
+      boolean isReserved = false;
+      Conflict conflict = null;
+      for (KeyEntry entry : entries) {
+        isReserved |= entry.reservation() == number;
+        String otherId = index.getReservation(entry.reservation()).producerId();
+        Conflict.Status status =
+            handler == null || otherId.equals(producerId) ? null : finder.findStatus(entry);
+        if (status != null && (conflict == null || status.compareTo(conflict.status()) < 0)) {
+          conflict = new Conflict(status, otherId, entry.row(), entry.fieldsHash() == fieldsHash);
+        }
+      }
+      if (handler != null && conflict != null) {
+        handler.handleConflict(row, conflict);
+      } else if (!isReserved) {
+        index.keys.addEntry(new KeyEntry(row.key(), fieldsHash, number, row.index()));
+      }
+    }
+    index.syncKeys();
+  }
+
+  private void releaseUnlessOpened() throws IOException {
+    if (number != 0 && !isOpened) {
+      index.storeReservation(index.getReservation(number).settleAtRow(0));
+    }
+  }
+
+  private static long createToken() {
+    return new SecureRandom().nextLong();
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (index) {
+      if (!isOpened) {
+        index.runLocked(this::releaseUnlessOpened);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,216 @@
+package io.ecstream.cli.index;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import io.ecstream.files.FileSync;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The directory of an index: its reservations, its keys and its locks. Byte 0 of the file {@code
+ * lock} excludes other processes from the index, and byte N is locked while the process of
+ * reservation N runs. Except for {@link #close}, call every method within {@link #callLocked}.
+ */
+final class KeyIndex implements Closeable {
+  interface LockedCall<T> {
+    T call() throws IOException, InterruptedException;
+  }
+
+  interface LockedAction {
+    void run() throws IOException, InterruptedException;
+  }
+
+  /** A file lock does not exclude the threads of one process. */
+  private static final ReentrantLock PROCESS_LOCK = new ReentrantLock();
+
+  final KeyStore keys;
+
+  private final Path directory;
+  private final FileChannel lockChannel;
+  private final RecordLog reservationLog;
+  private final List<Reservation> reservations = new ArrayList<>();
+  private final ListMultimap<String, Integer> numbersByProducer = ArrayListMultimap.create();
+
+  KeyIndex(Path directory) throws IOException {
+    this.directory = directory;
+    try {
+      createDirectory(directory.toAbsolutePath());
+      lockChannel =
+          FileChannel.open(
+              directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    } catch (FileSystemException e) {
+      throw new IOException(
+          "cannot write the index of event keys in %s. Nothing was sent. Pass a writable, persistent --index-directory"
+              .formatted(directory),
+          e);
+    }
+    reservationLog = new RecordLog(directory.resolve("reservations"));
+    keys = new KeyStore(directory);
+  }
+
+  static IOException createDamageException(Path path) {
+    return new IOException(
+        path
+            + " is damaged or has an unknown format. Delete its index directory while no produce runs, and run produce on each input again to index it");
+  }
+
+  void runLocked(LockedAction action) throws IOException, InterruptedException {
+    callLocked(
+        () -> {
+          action.run();
+          return true;
+        });
+  }
+
+  <T> T callLocked(LockedCall<T> call) throws IOException, InterruptedException {
+    PROCESS_LOCK.lockInterruptibly();
+    try (FileLock _ = lockChannel.lock(0, 1, /* shared= */ false)) {
+      for (byte[] record : reservationLog.readNewRecords()) {
+        if (record[0] != Reservation.FORMAT_VERSION) {
+          throw createDamageException(directory);
+        }
+        putReservation(Reservation.parseRecord(record));
+      }
+      keys.loadChanges();
+      return call.call();
+    } finally {
+      PROCESS_LOCK.unlock();
+    }
+  }
+
+  Reservation getReservation(int number) {
+    return reservations.get(number - 1);
+  }
+
+  /** Returns the reservations of {@code producerId}, oldest first. */
+  List<Reservation> listReservations(String producerId) {
+    return numbersByProducer.get(producerId).stream().map(this::getReservation).toList();
+  }
+
+  /** Returns a new reservation, which is running until this index is closed. */
+  Reservation createReservation(String producerId, long token, int parent, long startRow)
+      throws IOException {
+    int number = reservations.size() + 1;
+    if (number > KeyEntry.MAX_RESERVATION) {
+      throw new IOException(
+          "the index in %s has recorded %d runs, which is its limit. Pass another --index-directory"
+              .formatted(directory, KeyEntry.MAX_RESERVATION));
+    }
+    Reservation reservation =
+        new Reservation(number, producerId, token, parent, startRow, Long.MAX_VALUE, false);
+    storeReservation(reservation);
+    var _ = lockChannel.lock(number, 1, /* shared= */ false);
+    return reservation;
+  }
+
+  /** Adds or replaces {@code reservation}, durably. */
+  void storeReservation(Reservation reservation) throws IOException {
+    if (reservation.number() > reservations.size()
+        || !reservation.equals(getReservation(reservation.number()))) {
+      reservationLog.appendRecord(reservation.encodeRecord());
+      putReservation(reservation);
+    }
+  }
+
+  /** Returns whether the process of {@code reservation} may still send its rows. */
+  boolean isRunning(Reservation reservation) throws IOException {
+    if (reservation.isSettled()) {
+      return false;
+    }
+    try (FileLock lock = lockChannel.tryLock(reservation.number(), 1, /* shared= */ false)) {
+      return lock == null;
+    } catch (OverlappingFileLockException _) {
+      return true;
+    }
+  }
+
+  /** Returns the newest reservation of {@code producerId} that has {@code token}. */
+  @Nullable Reservation findReservation(String producerId, long token) {
+    return listReservations(producerId).reversed().stream()
+        .filter(reservation -> reservation.token() == token)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Returns the end of the committed rows of each reservation that has some, by its number. The
+   * cursor's token names the last of these, and each names the one before it. Returns null if they
+   * do not cover every committed row, as after a run on another machine.
+   */
+  @Nullable Map<Integer, Long> findCommittedEnds(String producerId, InputProgress progress) {
+    Map<Integer, Long> endsByNumber = new HashMap<>();
+    Reservation reservation = findReservation(producerId, progress.token());
+    for (long endRow = progress.rowCount(); endRow > 0; ) {
+      if (reservation == null || reservation.endRow() < endRow) {
+        return null;
+      }
+      endsByNumber.put(reservation.number(), endRow);
+      endRow = Math.min(endRow, reservation.startRow());
+      reservation = reservation.parent() == 0 ? null : getReservation(reservation.parent());
+    }
+    return endsByNumber;
+  }
+
+  /**
+   * Settles the reservations of {@code producerId} whose processes have ended, at {@code progress},
+   * which must have been read after those were fenced.
+   */
+  void settleFencedReservations(String producerId, InputProgress progress) throws IOException {
+    Map<Integer, Long> endsByNumber = findCommittedEnds(producerId, progress);
+    if (endsByNumber == null) {
+      return;
+    }
+    for (Reservation reservation : listReservations(producerId)) {
+      if (!isRunning(reservation)) {
+        storeReservation(
+            reservation.settleAtRow(endsByNumber.getOrDefault(reservation.number(), 0L)));
+      }
+    }
+  }
+
+  void syncKeys() throws IOException {
+    keys.syncEntries(entry -> entry.row() < getReservation(entry.reservation()).endRow());
+  }
+
+  private void putReservation(Reservation reservation) {
+    if (reservation.number() > reservations.size()) {
+      reservations.add(reservation);
+      numbersByProducer.put(reservation.producerId(), reservation.number());
+    } else {
+      reservations.set(reservation.number() - 1, reservation);
+    }
+  }
+
+  /** Creates {@code directory} and its parents, durably. */
+  private static void createDirectory(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createDirectory(parent);
+      Files.createDirectories(directory);
+      FileSync.syncPath(parent);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    PROCESS_LOCK.lock();
+    try (lockChannel) {
+      keys.close();
+    } finally {
+      PROCESS_LOCK.unlock();
+    }
+  }
+}

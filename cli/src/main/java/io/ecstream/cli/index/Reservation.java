@@ -1,0 +1,57 @@
+package io.ecstream.cli.index;
+
+import com.google.common.io.ByteArrayDataInput;
+import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
+
+/**
+ * The rows of an input whose keys one run of {@code produce} has added to the index.
+ *
+ * @param number identifies the reservation in this index, from 1 on
+ * @param token is in each cursor that the run commits
+ * @param parent the reservation that has the row before {@code startRow}, or 0
+ * @param endRow no row from this one on is committed as part of this reservation
+ * @param isSettled whether no request of the run can still be committed
+ */
+record Reservation(
+    int number,
+    String producerId,
+    long token,
+    int parent,
+    long startRow,
+    long endRow,
+    boolean isSettled) {
+  static final int FORMAT_VERSION = 1;
+
+  /** {@code record} starts with {@link #FORMAT_VERSION}. */
+  static Reservation parseRecord(byte[] record) {
+    ByteArrayDataInput input = ByteStreams.newDataInput(record, 1);
+    return new Reservation(
+        input.readInt(),
+        input.readUTF(),
+        input.readLong(),
+        input.readInt(),
+        input.readLong(),
+        input.readLong(),
+        input.readBoolean());
+  }
+
+  byte[] encodeRecord() {
+    ByteArrayDataOutput output = ByteStreams.newDataOutput();
+    output.writeByte(FORMAT_VERSION);
+    output.writeInt(number);
+    output.writeUTF(producerId);
+    output.writeLong(token);
+    output.writeInt(parent);
+    output.writeLong(startRow);
+    output.writeLong(endRow);
+    output.writeBoolean(isSettled);
+    return output.toByteArray();
+  }
+
+  /** Returns this reservation as settled, without the rows from {@code newEndRow} on. */
+  Reservation settleAtRow(long newEndRow) {
+    return new Reservation(
+        number, producerId, token, parent, startRow, Math.min(endRow, newEndRow), true);
+  }
+}

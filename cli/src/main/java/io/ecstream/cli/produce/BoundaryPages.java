@@ -1,0 +1,140 @@
+package io.ecstream.cli.produce;
+
+import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
+import com.google.protobuf.ByteString;
+import io.ecstream.client.Producer;
+import io.ecstream.client.ProducerInspector.CommittedState;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * The first and last event of each input that has ids, by its producer id. They are stored in the
+ * cluster, so they cover the inputs that the local index lacks. The entries are in a list of pages,
+ * which are the cursors of producer ids without events; docs/formats.md has their format.
+ */
+final class BoundaryPages {
+  /**
+   * @param hasKeyHashes whether the hashes are the first 64 bits of the keys. Those of format
+   *     versions 13 and 14 are from {@link EventChecksums#hashEvents}
+   */
+  record Boundaries(long rowCount, long firstHash, long lastHash, boolean hasKeyHashes) {}
+
+  private static final int FORMAT_VERSION = 16;
+  private static final String PAGE_ID_PREFIX = InputRegistry.ID_PREFIX + "ranges-";
+
+  /** Format versions 13 and 14 have this many first and last hashes, padded with zeros. */
+  private static final int EARLIER_HASH_COUNT = 4;
+
+  /** The bytes of an entry after those hashes, by format version. */
+  private static final Map<Integer, Integer> EARLIER_SUFFIX_BYTES = Map.of(13, 0, 14, 206);
+
+  private final InputRegistry registry;
+  private final Map<String, Boundaries> boundariesByProducer = new LinkedHashMap<>();
+  private final Map<String, Integer> pageIndexesByProducer = new HashMap<>();
+
+  /** The pages before this one take no new entry. */
+  private int openPageIndex;
+
+  /** Fetches every page. */
+  BoundaryPages(InputRegistry registry) throws InterruptedException {
+    this.registry = registry;
+    for (int pageIndex = 0; ; pageIndex++) {
+      CommittedState page = registry.fetchUnlessDeleted(PAGE_ID_PREFIX + pageIndex);
+      if (page != null && page.cursor().isEmpty()) {
+        break;
+      }
+      boolean isWritable = page != null && page.cursor().byteAt(0) == FORMAT_VERSION;
+      openPageIndex = isWritable ? pageIndex : pageIndex + 1;
+      if (page != null) {
+        Map<String, Boundaries> entries = parsePage(page);
+        boundariesByProducer.putAll(entries);
+        for (String producerId : entries.keySet()) {
+          pageIndexesByProducer.put(producerId, isWritable ? pageIndex : null);
+        }
+      }
+    }
+  }
+
+  /** Returns the entries, oldest first. */
+  Map<String, Boundaries> getBoundariesByProducer() {
+    return boundariesByProducer;
+  }
+
+  /** Adds or replaces the entry of {@code producerId}. It replaces one on an earlier page. */
+  void commitBoundaries(String producerId, Boundaries boundaries) throws InterruptedException {
+    for (int pageIndex = pageIndexesByProducer.getOrDefault(producerId, openPageIndex);
+        !boundaries.equals(boundariesByProducer.get(producerId));
+        pageIndex++) {
+      String pageId = PAGE_ID_PREFIX + pageIndex;
+      if (registry.fetchUnlessDeleted(pageId) == null) {
+        continue;
+      }
+      ByteString updated =
+          registry.updateCursor(
+              pageId,
+              cursor -> putEntry(new CommittedState(pageId, 0, cursor), producerId, boundaries));
+      if (boundaries.equals(parsePage(new CommittedState(pageId, 0, updated)).get(producerId))) {
+        boundariesByProducer.put(producerId, boundaries);
+        pageIndexesByProducer.put(producerId, pageIndex);
+      }
+    }
+  }
+
+  /** Returns the cursor of {@code page} unchanged if it is full, or has an earlier format. */
+  private static ByteString putEntry(
+      CommittedState page, String producerId, Boundaries boundaries) {
+    if (!page.cursor().isEmpty() && page.cursor().byteAt(0) != FORMAT_VERSION) {
+      return page.cursor();
+    }
+    Map<String, Boundaries> entries = parsePage(page);
+    entries.put(producerId, boundaries);
+    ByteArrayDataOutput output = ByteStreams.newDataOutput();
+    output.writeByte(FORMAT_VERSION);
+    entries.forEach(
+        (inputId, entry) -> {
+          output.writeUTF(inputId);
+          output.writeLong(entry.rowCount());
+          output.writeLong(entry.firstHash());
+          output.writeLong(entry.lastHash());
+        });
+    ByteString cursor = ByteString.copyFrom(output.toByteArray());
+    return cursor.size() <= Producer.MAX_CURSOR_BYTES ? cursor : page.cursor();
+  }
+
+  private static Map<String, Boundaries> parsePage(CommittedState page) {
+    Map<String, Boundaries> entries = new LinkedHashMap<>();
+    try (DataInputStream input = new DataInputStream(page.cursor().newInput())) {
+      int version = page.cursor().isEmpty() ? FORMAT_VERSION : input.read();
+      if (version != FORMAT_VERSION && !EARLIER_SUFFIX_BYTES.containsKey(version)) {
+        throw new CursorVersionException(page);
+      }
+      while (input.available() > 0) {
+        entries.put(
+            input.readUTF(),
+            version == FORMAT_VERSION
+                ? new Boundaries(input.readLong(), input.readLong(), input.readLong(), true)
+                : readEarlierEntry(input));
+        input.skipNBytes(EARLIER_SUFFIX_BYTES.getOrDefault(version, 0));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "the cursor of producer '%s' has an incomplete entry".formatted(page.producerId()), e);
+    }
+    return entries;
+  }
+
+  private static Boundaries readEarlierEntry(DataInputStream input) throws IOException {
+    long rowCount = input.readLong();
+    long[] hashes = new long[2 * EARLIER_HASH_COUNT];
+    for (int index = 0; index < hashes.length; index++) {
+      hashes[index] = input.readLong();
+    }
+    int lastIndex = EARLIER_HASH_COUNT + Math.clamp(rowCount, 1, EARLIER_HASH_COUNT) - 1;
+    return new Boundaries(rowCount, hashes[0], hashes[lastIndex], false);
+  }
+}

@@ -1,0 +1,53 @@
+package io.ecstream.cli.produce;
+
+import io.ecstream.cli.csv.CommittedPrefix;
+import io.ecstream.cli.csv.EventCsvReader;
+import io.ecstream.cli.index.InputProgress;
+import io.ecstream.protocol.v1.EventColumns;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.function.IntToLongFunction;
+
+/**
+ * The steps of one run at which its keys are compared with other inputs, in their order. The
+ * defaults do nothing, as for an input without ids.
+ */
+interface KeyCheck {
+  KeyCheck NONE = new KeyCheck() {};
+
+  /** Receives each row that the run skips because its own producer id has committed it. */
+  default void addCommittedRows(InputLayout layout, EventColumns events, long firstIndex)
+      throws IOException, InterruptedException {}
+
+  /** Called once the input is known to start with the committed rows. */
+  default void confirmCommittedRows() throws IOException, InterruptedException {}
+
+  /** Returns the token for the cursors of this run. */
+  default long startRun() throws IOException, InterruptedException {
+    return 0;
+  }
+
+  /** Reads the regular file of {@code openReader} once more, to its end, and checks its rows. */
+  default void checkFile(
+      EventCsvReader openReader,
+      InputLayout layout,
+      CommittedPrefix prefix,
+      boolean acceptsUnterminatedLine)
+      throws IOException, InterruptedException {}
+
+  /** Called once the producer id is open, and the rows of {@code latest} are skipped. */
+  default void recordOpening(InputProgress latest) throws IOException, InterruptedException {}
+
+  /** Checks {@code events} unless {@link #checkFile} has, and returns those not to send. */
+  default BitSet findSkippedRows(
+      InputLayout layout, EventColumns events, long firstIndex, IntToLongFunction lines)
+      throws IOException, InterruptedException {
+    return new BitSet();
+  }
+
+  /** Called once every request of the run is acknowledged. */
+  default void finishRun(InputProgress latest) throws IOException, InterruptedException {}
+
+  /** Records the first and last event of the input in the cluster. */
+  default void commitBoundaries() throws InterruptedException {}
+}
