@@ -44,6 +44,9 @@ final class FailureReporter implements IExecutionExceptionHandler, IParameterExc
   @Override
   public int handleExecutionException(
       Exception exception, CommandLine command, ParseResult parseResult) {
+    if (MemoryFailure.reportIfOutOfMemory(exception)) {
+      return CommandLine.ExitCode.SOFTWARE;
+    }
     Throwable failure = unwrapFailure(exception);
     command.getErr().println("ecstream: " + describeFailure(failure) + describeRootCause(failure));
     if (isStackTraceRequested.getAsBoolean() || isDefect(failure)) {

@@ -71,6 +71,7 @@ public final class Main {
   boolean printsStackTrace;
 
   public static void main(String[] arguments) {
+    MemoryFailure.installHandler();
     DnsCache.limitTimeToLive();
     CompletableFuture<Void> preloading = ClientPreloader.startPreloading(List.of(arguments));
     CommandLine commandLine = createCommandLine(selectSubcommands(List.of(arguments)));

@@ -38,7 +38,11 @@ final class KeyStore implements AutoCloseable {
   private final Path directory;
   private final List<SortedRun> runs = new ArrayList<>();
   private List<RunName> runNames = List.of();
+
+  // Closed when the runs change, and by close.
+  @SuppressWarnings("MustBeClosedChecker")
   private Arena arena = Arena.ofShared();
+
   private long generation;
   private RecordLog log;
   private EntryTable table = new EntryTable();
@@ -50,6 +54,7 @@ final class KeyStore implements AutoCloseable {
   }
 
   /** Reads the changes of other processes. Call this after each acquisition of the lock. */
+  @SuppressWarnings("MustBeClosedChecker") // See the field arena.
   void loadChanges() throws IOException {
     List<RunName> currentNames = listRuns();
     // Entries that an exception left unsynced are discarded.

@@ -63,13 +63,12 @@ final class InputLayout {
     sentJob = matches.getLast();
     parsedJob = InputFeatures.mergeFeatures(matches);
     hasIdColumn = findFieldColumns().eventId() >= 0;
-    List<String> parsedNames = InputFeatures.listNames(parsedJob);
-    sentMapping = new FeatureMapping(parsedNames, InputFeatures.listNames(sentJob));
-    hashedMapping = new FeatureMapping(parsedNames, InputFeatures.listNames(matches.getFirst()));
+    sentMapping = InputFeatures.mapFeatures(parsedJob, sentJob);
+    hashedMapping = InputFeatures.mapFeatures(parsedJob, matches.getFirst());
     epochs = matches.stream().map(job -> Math.toIntExact(job.getFeaturesEpoch())).toList();
     Set<Integer> knownIndexes = new HashSet<>();
     for (JobDescription job : matches) {
-      FeatureMapping mapping = new FeatureMapping(parsedNames, InputFeatures.listNames(job));
+      FeatureMapping mapping = InputFeatures.mapFeatures(parsedJob, job);
       for (int feature = 0; feature < job.getFeaturesCount(); feature++) {
         int index = mapping.findSourceIndex(feature);
         if (knownIndexes.add(index) && job.getFeaturesEpoch() > epochs.getFirst()) {

@@ -9,6 +9,7 @@ import io.ecstream.cli.produce.InputCursor.EpochStart;
 import io.ecstream.client.PreparedRequest;
 import io.ecstream.client.Producer;
 import io.ecstream.client.ProducerInspector.CommittedState;
+import io.ecstream.config.fields.UnknownCategoryReporter;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
 import java.io.IOException;
@@ -68,6 +69,9 @@ final class RowSender {
     }
     RateLimiter limiter = new RateLimiter(eventsPerSecond);
     ScalingCheck scalingCheck = new ScalingCheck(layout.sentJob, errors);
+    UnknownCategoryReporter unknownCategories =
+        new UnknownCategoryReporter(
+            layout.sentJob, warning -> errors.println("warning: " + warning));
     try (ProgressReporter progress = new ProgressReporter(errors, "events acknowledged")) {
       progress.setProblemSupplier(() -> producer.getStatus().problem());
       try (BlockPipeline<PackedRequest> requests =
@@ -80,6 +84,7 @@ final class RowSender {
           EventColumns events = request.content().events();
           int eventCount = Columns.countEvents(events);
           scalingCheck.addEvents(events);
+          unknownCategories.addEvents(events);
           listener.accept(events);
           limiter.awaitPermit(eventCount);
           producer
@@ -91,6 +96,7 @@ final class RowSender {
         throw e;
       }
       scalingCheck.finishCheck();
+      unknownCategories.finishInput();
       finishRun();
       progress.printSummary();
     }

@@ -1,9 +1,13 @@
 package io.ecstream.cli.replay;
 
+import io.ecstream.cli.replay.EventSpool.Event;
 import io.ecstream.client.Result;
+import io.ecstream.core.model.Learner;
+import io.ecstream.core.model.ReferenceRun;
+import io.ecstream.core.numeric.LittleEndian;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Compares results, in offset order, with the uncoded run of their events. Every method throws
@@ -11,61 +15,48 @@ import java.util.stream.IntStream;
  */
 final class ReplayChecker {
   private final ReplayedRun run;
-  private final EventFinder finder;
+  private final ResultMatcher matcher;
   private final boolean hasServedPredictions;
   private final int maxBatchEvents;
-  private final RestartSearch search;
 
   // The current micro-batch.
   private final List<Result> results = new ArrayList<>();
-  private final List<EventFinder.Event> events = new ArrayList<>();
+  private final List<Event> events = new ArrayList<>();
 
-  private long nextOffset;
   private long batchCount;
 
-  ReplayChecker(ReplayedRun run, EventFinder finder, boolean hasServedPredictions) {
+  ReplayChecker(ReplayedRun run, ResultMatcher matcher, boolean hasServedPredictions) {
     this.hasServedPredictions = hasServedPredictions;
     this.run = run;
-    this.finder = finder;
-    search = new RestartSearch(run);
-    nextOffset = run.getFirstOffset();
+    this.matcher = matcher;
     maxBatchEvents = run.getJobsByEpoch().lastEntry().getValue().getBatchEventLimit();
   }
 
-  void addResult(Result result, EventFinder.Key key) throws InterruptedException {
-    if (result.offset() != nextOffset) {
-      throw createMismatch(
-          result,
-          "expected offset %d; the results must be complete from %d"
-              .formatted(nextOffset, run.getFirstOffset()));
-    }
+  /** Checks the current micro-batch if {@code result} starts another. */
+  void advanceToResult(Result result) {
     if (!results.isEmpty() && result.batch() != results.getLast().batch()) {
       if (result.batch() < results.getLast().batch()) {
-        throw createMismatch(result, "the batch number decreases to " + result.batch());
+        throw matcher.createMismatch(result, "the batch number decreases to " + result.batch());
       }
       checkBatch();
     }
     if (results.size() == maxBatchEvents) {
-      throw createMismatch(
+      throw matcher.createMismatch(
           result, "batch %d has more than %d events".formatted(result.batch(), results.size()));
     }
-    EventFinder.Event event =
-        finder.takeEvent(key, candidate -> givesPrediction(candidate, result));
-    if (event == null) {
-      throw createMismatch(
-          result,
-          "the result is a duplicate or has no input event (" + key + ")" + run.getEpochAdvice());
-    }
-    if (hasServedPredictions
-        && Double.compare(result.servedPrediction(), event.servedPrediction()) != 0) {
-      throw createMismatch(
+  }
+
+  /** Call {@link #advanceToResult} first. */
+  void addResult(Result result, Event event) {
+    double servedPrediction = event.view().getServedPrediction(event.index());
+    if (hasServedPredictions && Double.compare(result.servedPrediction(), servedPrediction) != 0) {
+      throw matcher.createMismatch(
           result,
           "served_prediction is %s, expected %s"
-              .formatted(result.servedPrediction(), event.servedPrediction()));
+              .formatted(result.servedPrediction(), servedPrediction));
     }
     results.add(result);
     events.add(event);
-    nextOffset++;
   }
 
   /** Checks the results that were added since the last call, as one micro-batch. */
@@ -73,7 +64,24 @@ final class ReplayChecker {
     if (results.isEmpty()) {
       return;
     }
-    search.checkBatch(new ResultBatch(List.copyOf(results), List.copyOf(events)));
+    ReferenceRun reference = run.advanceToBatch(results.getFirst().batch());
+    long version = reference.getModel().getVersion();
+    double[] predictions = processEvents(reference);
+    for (int row = 0; row < predictions.length; row++) {
+      Result result = results.get(row);
+      if (result.modelVersion() != version) {
+        throw matcher.createMismatch(
+            result,
+            "model_version is %d, expected %d; each change of the run needs its --import, --job-update, --rollback, --freeze or --unfreeze"
+                .formatted(result.modelVersion(), version));
+      }
+      if (Double.compare(result.prediction(), predictions[row]) != 0) {
+        throw matcher.createMismatch(
+            result,
+            "probability is %s, expected %s".formatted(result.prediction(), predictions[row])
+                + run.getEpochAdvice());
+      }
+    }
     results.clear();
     events.clear();
     batchCount++;
@@ -83,13 +91,18 @@ final class ReplayChecker {
     return batchCount;
   }
 
-  /** The earlier micro-batches must have been checked. */
-  private boolean givesPrediction(EventFinder.Event event, Result result) {
-    return IntStream.range(0, event.producerJobs().countJobs(run.getEpochAtBatch(result.batch())))
-        .anyMatch(jobIndex -> ResultBatch.givesPrediction(run, event, jobIndex, result));
-  }
-
-  private static IllegalArgumentException createMismatch(Result result, String reason) {
-    return new ResultBatch.Mismatch(result.offset(), reason).createException();
+  private double[] processEvents(ReferenceRun reference) {
+    Learner learner = reference.getLearner();
+    int columnBytes = results.size() * Double.BYTES;
+    ByteBuffer features = LittleEndian.allocateBytes(columnBytes * learner.getFeatureCount());
+    ByteBuffer labels = LittleEndian.allocateBytes(columnBytes);
+    ByteBuffer sampleWeights = LittleEndian.allocateBytes(columnBytes);
+    for (int row = 0; row < results.size(); row++) {
+      features.put(events.get(row).mapFeatures(learner.getJob()));
+      labels.putDouble(results.get(row).label());
+      sampleWeights.putDouble(events.get(row).getSampleWeight());
+    }
+    learner.standardizeRows(features.flip());
+    return reference.processBatch(features, labels.flip(), sampleWeights.flip());
   }
 }

@@ -1,11 +1,9 @@
 package io.ecstream.cli.replay;
 
-import com.google.common.io.Closer;
 import io.ecstream.cli.ProgressReporter;
 import io.ecstream.cli.StandardOutput;
 import io.ecstream.cli.csv.CommittedPrefix;
 import io.ecstream.cli.csv.CsvException;
-import io.ecstream.cli.csv.CsvHeader;
 import io.ecstream.cli.csv.CsvOptions;
 import io.ecstream.cli.csv.EventCsvReader;
 import io.ecstream.cli.csv.InputFeatures;
@@ -16,6 +14,8 @@ import io.ecstream.client.Result;
 import io.ecstream.config.JobDescriptions;
 import io.ecstream.config.JobFile;
 import io.ecstream.core.model.Job;
+import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.JobDescription;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,9 +27,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -43,6 +43,11 @@ import picocli.CommandLine.Spec;
       "Uses the micro-batch boundaries of the results, and exits 0 only if every bit agrees."
     })
 public final class ReplayCommand implements Callable<Integer> {
+  // A reader's block is a request, and takes heap in the spool. It has at least this many events or
+  // feature values, even if the job's micro-batches are smaller.
+  private static final int MIN_BLOCK_EVENTS = 500;
+  private static final int MIN_BLOCK_VALUES = 1 << 16;
+
   @Spec private CommandSpec spec;
 
   @Mixin private RunHistory history;
@@ -51,7 +56,7 @@ public final class ReplayCommand implements Callable<Integer> {
       names = "--input",
       required = true,
       paramLabel = "FILE",
-      description = "The events. Repeat it for each file that was sent to the cluster.")
+      description = "The events. Repeat it for each file, in the order in which they were sent.")
   private List<Path> inputFiles;
 
   @Option(
@@ -65,7 +70,7 @@ public final class ReplayCommand implements Callable<Integer> {
       names = "--input-epoch",
       paramLabel = "FILE=EPOCH[,EPOCH@COUNT]...",
       description =
-          "The producer of this input started under job EPOCH, so it sent no column that a later job appended. Restarts with later features are found from the results. EPOCH@COUNT states a restart after COUNT committed events, and disables that search. Repeatable.")
+          "The producer of this input started under job EPOCH, so it sent no column that a later job appended. EPOCH@COUNT states a restart under a later job after COUNT rows, as produce prints it. Repeatable.")
   private Map<Path, String> inputEpochs = new HashMap<>();
 
   @Option(
@@ -86,66 +91,118 @@ public final class ReplayCommand implements Callable<Integer> {
           "An earlier release, which skipped rows of empty values, sent the first COUNT events of this input. Repeatable.")
   private Map<Path, Long> earlierReleaseEventCounts = new HashMap<>();
 
-  @Option(names = "--partial", description = "Accept input events that have no result yet.")
+  @Option(
+      names = "--skip-committed",
+      paramLabel = "FILE",
+      description =
+          "Omit the rows of this input whose stream and event_id an earlier --input has, as 'produce --skip-committed' did. Repeatable.")
+  private List<Path> skippingFiles = new ArrayList<>();
+
+  @Option(
+      names = "--skipped-offsets",
+      paramLabel = "FIRST-LAST",
+      description = "Offsets that 'cluster skip-lost' gave up, as it printed them. Repeatable.")
+  private List<String> skippedOffsetArguments = new ArrayList<>();
+
+  @Option(
+      names = "--partial",
+      description = "Check only the bits of the results, not that every event has one.")
   private boolean isPartial;
 
   @Mixin private CsvOptions csvOptions;
 
+  private boolean hasEmptyRows;
+
+  /** The first invalid row of an input, after which {@code produce} sent none of its rows. */
+  private @Nullable CsvException invalidRow;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (!inputFiles.containsAll(inputEpochs.keySet())
-        || !inputFiles.containsAll(earlierReleaseEventCounts.keySet())) {
+        || !inputFiles.containsAll(earlierReleaseEventCounts.keySet())
+        || !inputFiles.containsAll(skippingFiles)) {
       throw new IllegalArgumentException(
-          "each FILE of --input-epoch or --earlier-release-events must be spelled as in its --input");
+          "each FILE of --input-epoch, --skip-committed or --earlier-release-events must be spelled as in its --input");
     }
     // The results show which rows were sent, so the rules for sending do not apply.
     csvOptions.allowLabelsWithoutFeatures();
+    SkippedRanges skippedOffsets = new SkippedRanges(skippedOffsetArguments);
     ReplayedRun run = new ReplayedRun(history);
     NavigableMap<Long, JobDescription> jobsByEpoch = describeJobs(run);
-    List<EventCsvReader> readers = new ArrayList<>();
-    try (Closer closer = Closer.create()) {
-      List<EventFinder.Input> inputs = new ArrayList<>();
+    try (InputRows rows = new InputRows(hasResultsOfRelease020);
+        ResultCsvReader results = new ResultCsvReader(resultFile)) {
       for (Path file : inputFiles) {
-        InputSource source = closer.register(InputSource.open(file));
-        NavigableMap<Long, List<JobDescription>> jobsByStartIndex =
-            listSegmentJobs(file, run, jobsByEpoch);
-        CommittedPrefix prefix =
-            CommittedPrefix.coverAllEvents(earlierReleaseEventCounts.getOrDefault(file, 0L));
-        List<EventFinder.Segment> segments = new ArrayList<>();
-        for (Map.Entry<Long, List<JobDescription>> entry : jobsByStartIndex.entrySet()) {
-          List<JobDescription> startJobs = entry.getValue();
-          List<JobDescription> laterJobs =
-              inputEpochs.containsKey(file) && jobsByStartIndex.size() == 1
-                  ? List.copyOf(
-                      jobsByEpoch.tailMap(startJobs.getLast().getJobEpoch(), false).values())
-                  : List.of();
-          EventCsvReader reader = closer.register(openInput(file, source, startJobs, laterJobs));
-          readers.add(reader);
-          reader.setCommittedPrefix(prefix);
-          long endIndex =
-              Objects.requireNonNullElse(
-                  jobsByStartIndex.higherKey(entry.getKey()), Long.MAX_VALUE);
-          List<JobDescription> sentJobs =
-              inputEpochs.containsKey(file)
-                  ? listSentJobs(reader.getHeader(), startJobs, laterJobs)
-                  : List.of(reader.getJob());
-          segments.add(
-              new EventFinder.Segment(
-                  reader, entry.getKey(), endIndex, new ProducerJobs(reader.getJob(), sentJobs)));
-        }
-        inputs.add(new EventFinder.Input(segments));
+        readInput(file, listSegmentJobs(file, run, jobsByEpoch), rows);
       }
-      checkResults(run, new EventFinder(inputs, run.getFirstOffset(), hasResultsOfRelease020));
+      checkResults(
+          run, results, new ResultMatcher(rows, run, skippedOffsets, isPartial), skippedOffsets);
     } catch (IllegalArgumentException e) {
-      if (e instanceof CsvException || readers.stream().noneMatch(EventCsvReader::hasEmptyRows)) {
+      if (e instanceof CsvException || (invalidRow == null && !hasEmptyRows)) {
         throw e;
       }
       throw new IllegalArgumentException(
           e.getMessage()
-              + ". An input has rows of empty values; if an earlier release sent its first COUNT events, pass --earlier-release-events FILE=COUNT",
+              + (invalidRow != null
+                  ? ". An input was read only up to an invalid row: " + invalidRow.getMessage()
+                  : ". An input has rows of empty values; if an earlier release sent its first COUNT events, pass --earlier-release-events FILE=COUNT"),
           e);
     }
     return 0;
+  }
+
+  /** Adds the events of {@code file} to {@code rows}, each as its run of the producer parsed it. */
+  private void readInput(
+      Path file, NavigableMap<Long, List<JobDescription>> jobsByStartIndex, InputRows rows)
+      throws IOException, InterruptedException {
+    long startRow = rows.spool.getRowCount();
+    try (InputSource source = InputSource.open(file)) {
+      for (Map.Entry<Long, List<JobDescription>> entry : jobsByStartIndex.entrySet()) {
+        long endIndex =
+            Objects.requireNonNullElse(jobsByStartIndex.higherKey(entry.getKey()), Long.MAX_VALUE);
+        try (EventCsvReader reader = openInput(file, source, entry.getValue())) {
+          reader.setCommittedPrefix(
+              CommittedPrefix.coverAllEvents(earlierReleaseEventCounts.getOrDefault(file, 0L)));
+          EventSpool.Segment segment =
+              new EventSpool.Segment(
+                  reader.getInputName(),
+                  startRow,
+                  reader.getLayout().eventId() >= 0,
+                  skippingFiles.contains(file),
+                  JobDescriptions.listFeatures(reader.getJob()));
+          readSegment(reader, segment, entry.getKey(), endIndex, rows);
+          hasEmptyRows |= reader.hasEmptyRows();
+        }
+      }
+    }
+  }
+
+  private void readSegment(
+      EventCsvReader reader,
+      EventSpool.Segment segment,
+      long startIndex,
+      long endIndex,
+      InputRows rows)
+      throws IOException, InterruptedException {
+    try {
+      for (long index = 0; index < endIndex; ) {
+        EventColumns events = reader.readEvents();
+        if (events == null) {
+          return;
+        }
+        int eventCount = Columns.countEvents(events);
+        int startRow = Math.clamp(startIndex - index, 0, eventCount);
+        int endRow = Math.clamp(endIndex - index, 0, eventCount);
+        if (startRow < endRow) {
+          rows.addEvents(segment, Columns.sliceEvents(events, startRow, endRow - startRow));
+        }
+        index += eventCount;
+      }
+    } catch (CsvException e) {
+      if (!isPartial) {
+        throw e;
+      }
+      invalidRow = Objects.requireNonNullElse(invalidRow, e);
+    }
   }
 
   /** Returns the jobs that each run of the producer knew, by the index of its first event. */
@@ -185,76 +242,47 @@ public final class ReplayCommand implements Callable<Integer> {
     jobs.putAll(run.getJobsByEpoch());
     NavigableMap<Long, JobDescription> descriptions = new TreeMap<>();
     jobs.forEach(
-        (epoch, job) ->
-            descriptions.put(
-                epoch, JobDescriptions.describeJob(job).toBuilder().setJobEpoch(epoch).build()));
+        (epoch, job) -> {
+          JobDescription.Builder description = JobDescriptions.describeJob(job).toBuilder();
+          int blockEvents = Math.min(MIN_BLOCK_EVENTS, MIN_BLOCK_VALUES / job.getFeatureCount());
+          description.setMaxRequestEvents(Math.max(blockEvents, description.getMaxRequestEvents()));
+          descriptions.put(epoch, description.setJobEpoch(epoch).build());
+        });
     return descriptions;
   }
 
-  /** Returns the job that a producer sent first, and each later one that changes its features. */
-  private static List<JobDescription> listSentJobs(
-      CsvHeader header, List<JobDescription> startJobs, List<JobDescription> laterJobs) {
-    List<JobDescription> sentJobs = new ArrayList<>();
-    sentJobs.add(InputFeatures.findMatchingJobs(header, startJobs).getLast());
-    for (JobDescription job : laterJobs) {
-      if (InputFeatures.hasFeatureColumns(header, job)
-          && !InputFeatures.listNames(job).equals(InputFeatures.listNames(sentJobs.getLast()))) {
-        // The producer may never have used this job, so its scaling must not invalidate a row.
-        JobDescription.Builder unscaledJob = job.toBuilder();
-        unscaledJob.getFeaturesBuilderList().forEach(feature -> feature.setOffset(0).setScale(1));
-        sentJobs.add(unscaledJob.build());
-      }
-    }
-    return sentJobs;
-  }
-
-  /** Returns the first of {@code jobs}, without the features that any other lacks. */
-  private static JobDescription intersectFeatures(List<JobDescription> jobs) {
-    List<JobDescription.Feature> features = new ArrayList<>(jobs.getFirst().getFeaturesList());
-    for (JobDescription job : jobs) {
-      Set<String> names = Set.copyOf(InputFeatures.listNames(job));
-      features.removeIf(feature -> !names.contains(feature.getName()));
-    }
-    return jobs.getFirst().toBuilder().clearFeatures().addAllFeatures(features).build();
-  }
-
-  private EventCsvReader openInput(
-      Path file, InputSource source, List<JobDescription> jobs, List<JobDescription> laterJobs)
+  private EventCsvReader openInput(Path file, InputSource source, List<JobDescription> jobs)
       throws IOException {
     return EventCsvReader.open(
         source,
         csvOptions,
         header -> {
           List<JobDescription> matches = InputFeatures.findMatchingJobs(header, jobs);
-          List<JobDescription> sentJobs = listSentJobs(header, jobs, laterJobs);
           JobDescription parsedJob =
               inputEpochs.containsKey(file)
-                  ? InputFeatures.mergeFeatures(sentJobs.reversed())
+                  ? matches.getLast()
                   : InputFeatures.mergeFeatures(history.modelFile == null ? matches : jobs);
           // With --model, the input may belong to an earlier job than any that is given.
           return new JobSelection(
               history.modelFile == null
                   ? parsedJob
                   : InputFeatures.retainColumns(header, parsedJob),
-              intersectFeatures(sentJobs));
+              matches.getLast());
         });
   }
 
-  private void checkResults(ReplayedRun run, EventFinder finder)
+  private void checkResults(
+      ReplayedRun run, ResultCsvReader results, ResultMatcher matcher, SkippedRanges skippedOffsets)
       throws IOException, InterruptedException {
-    try (ResultCsvReader results = new ResultCsvReader(resultFile);
-        EarlierResults earlierResults = new EarlierResults(run.getFirstOffset());
-        ProgressReporter progress =
-            new ProgressReporter(spec.commandLine().getErr(), "results checked")) {
-      ReplayChecker checker = new ReplayChecker(run, finder, results.hasServedPredictions());
+    try (ProgressReporter progress =
+        new ProgressReporter(spec.commandLine().getErr(), "results checked")) {
+      ReplayChecker checker = new ReplayChecker(run, matcher, results.hasServedPredictions());
       for (Result result = results.readResult(); result != null; result = results.readResult()) {
-        EventFinder.Key key = finder.createKey(result.stream(), result.formatId(), result.label());
-        if (result.offset() >= run.getFirstOffset() || progress.getCount() > 0) {
-          checker.addResult(result, key);
-          earlierResults.markReplayedKey(key);
+        checker.advanceToResult(result);
+        EventSpool.Event event = matcher.takeEvent(result);
+        if (event != null) {
+          checker.addResult(result, event);
           progress.addCount(1);
-        } else if (!isPartial) {
-          earlierResults.addResult(result.offset(), key);
         }
       }
       checker.checkBatch();
@@ -263,18 +291,23 @@ public final class ReplayCommand implements Callable<Integer> {
             "%s has no result from offset %d, where --model starts; pass an earlier version"
                 .formatted(resultFile, run.getFirstOffset()));
       }
-      EventFinder.Key remainingEvent = isPartial ? null : finder.findRemainingEvent(earlierResults);
-      if (remainingEvent != null) {
-        throw new IllegalArgumentException(
-            "an input event has no result (%s); consume the rest, or pass --partial"
-                .formatted(remainingEvent));
+      String scope = " Only their bits were checked, not whether every event has a result.";
+      if (!isPartial) {
+        matcher.requireAllResults();
+        long skippedCount = skippedOffsets.countOffsets();
+        scope =
+            skippedCount == 0
+                ? ""
+                : String.format(
+                    Locale.ROOT, " %,d events have no result, as skipped.", skippedCount);
       }
       StandardOutput.writeText(
           String.format(
               Locale.ROOT,
-              "%,d results in %,d micro-batches agree bit for bit.%n",
+              "%,d results in %,d micro-batches agree bit for bit.%s%n",
               progress.getCount(),
-              checker.getBatchCount()));
+              checker.getBatchCount(),
+              scope));
     }
   }
 }

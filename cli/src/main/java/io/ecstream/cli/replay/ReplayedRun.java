@@ -16,29 +16,14 @@ import java.util.TreeMap;
 
 /** A reference run that applies the changes of a {@link RunHistory} at their batch numbers. */
 final class ReplayedRun {
-  record RollbackTarget(Model model, Job job) {}
-
-  /** The state of the run between two micro-batches. */
-  record Snapshot(
-      Model model,
-      Job job,
-      boolean isFrozen,
-      long nextChangeBatch,
-      Map<Long, RollbackTarget> targetsByVersion) {
-    /** A coefficient has up to two values of optimizer state. */
-    long estimateBytes() {
-      return 3L * Double.BYTES * (job.getFeatureCount() + 1);
-    }
-  }
+  private record RollbackTarget(Model model, Job job) {}
 
   private final NavigableMap<Long, Runnable> changesByBatch = new TreeMap<>();
   private final NavigableMap<Long, Job> jobsByEpoch = new TreeMap<>();
   private final Set<Long> rollbackVersions;
-  private final NavigableMap<Long, Long> epochsByBatch = new TreeMap<>();
   private final NavigableMap<Long, Job> earlierJobsByEpoch = new TreeMap<>();
-  private Map<Long, RollbackTarget> targetsByVersion = Map.of();
-  private ReferenceRun reference;
-  private boolean isFrozen;
+  private final Map<Long, RollbackTarget> targetsByVersion = new HashMap<>();
+  private final ReferenceRun reference;
   private long nextChangeBatch;
   private long firstBatch;
   private long firstOffset;
@@ -51,14 +36,12 @@ final class ReplayedRun {
     } else {
       reference = startAtModel(history.modelFile, firstJob);
     }
-    epochsByBatch.put(Long.MIN_VALUE, jobsByEpoch.firstKey());
     NavigableMap<Long, Job> jobsByBatch = new TreeMap<>(Map.of(firstBatch - 1, firstJob));
     for (Map.Entry<Long, Path> update :
         new TreeMap<>(history.jobUpdateFiles).tailMap(firstBatch).entrySet()) {
       Job job = JobFile.read(update.getValue());
       jobsByBatch.put(update.getKey(), job);
       jobsByEpoch.put(jobsByEpoch.lastKey() + 1, job);
-      epochsByBatch.put(update.getKey() + 1, jobsByEpoch.lastKey());
       addChange(update.getKey(), () -> reference.updateJob(job));
     }
     for (Map.Entry<Long, Path> entry :
@@ -70,8 +53,8 @@ final class ReplayedRun {
     rollbackVersions = Set.copyOf(history.rollbackVersions.values());
     history.rollbackVersions.forEach(
         (batch, version) -> addChange(batch, () -> rollBackModel(batch, version)));
-    history.freezeBatches.forEach(batch -> addChange(batch, () -> setFrozen(true)));
-    history.unfreezeBatches.forEach(batch -> addChange(batch, () -> setFrozen(false)));
+    history.freezeBatches.forEach(batch -> addChange(batch, () -> reference.setFrozen(true)));
+    history.unfreezeBatches.forEach(batch -> addChange(batch, () -> reference.setFrozen(false)));
   }
 
   long getFirstOffset() {
@@ -85,10 +68,6 @@ final class ReplayedRun {
   /** Returns the jobs from before the start that the model file has. */
   NavigableMap<Long, Job> getEarlierJobsByEpoch() {
     return earlierJobsByEpoch;
-  }
-
-  long getEpochAtBatch(long batch) {
-    return epochsByBatch.floorEntry(batch).getValue();
   }
 
   /** Results do not record the job epoch of their producer. */
@@ -114,27 +93,6 @@ final class ReplayedRun {
     return reference;
   }
 
-  Snapshot takeSnapshot() {
-    return new Snapshot(
-        reference.getModel(),
-        reference.getLearner().getJob(),
-        isFrozen,
-        nextChangeBatch,
-        targetsByVersion);
-  }
-
-  void restoreSnapshot(Snapshot snapshot) {
-    reference = new ReferenceRun(snapshot.job(), snapshot.model());
-    setFrozen(snapshot.isFrozen());
-    nextChangeBatch = snapshot.nextChangeBatch();
-    targetsByVersion = snapshot.targetsByVersion();
-  }
-
-  private void setFrozen(boolean isFrozen) {
-    this.isFrozen = isFrozen;
-    reference.setFrozen(isFrozen);
-  }
-
   private ReferenceRun startAtModel(Path file, Job job) throws IOException {
     ModelFile.Content content = ModelFile.readModel(file, job);
     TrainingState state = content.state();
@@ -152,8 +110,7 @@ final class ReplayedRun {
     jobsByEpoch.put(state.jobEpoch(), job);
     earlierJobsByEpoch.putAll(state.earlierJobsByEpoch());
     ReferenceRun run = new ReferenceRun(job, content.model());
-    isFrozen = state.isFrozen();
-    run.setFrozen(isFrozen);
+    run.setFrozen(state.isFrozen());
     return run;
   }
 
@@ -167,7 +124,6 @@ final class ReplayedRun {
   private void saveRollbackTarget() {
     Model model = reference.getModel();
     if (rollbackVersions.contains(model.getVersion())) {
-      targetsByVersion = new HashMap<>(targetsByVersion); // Snapshots share the previous map.
       targetsByVersion.put(
           model.getVersion(), new RollbackTarget(model, reference.getLearner().getJob()));
     }

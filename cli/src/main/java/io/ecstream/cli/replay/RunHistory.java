@@ -21,8 +21,7 @@ final class RunHistory {
       names = "--model",
       paramLabel = "FILE",
       description =
-          "Start at a version from 'model export --with-state'. Earlier results are skipped."
-              + " Implies --partial.")
+          "Start at a version from 'model export --with-state'. Earlier results are not recomputed.")
   @Nullable Path modelFile;
 
   @Option(

@@ -70,9 +70,17 @@ class ProduceAfterJobUpdateTest {
     updateJob("features: [{name: distance}]");
 
     assertThat(runForFailure("produce", config, writeFile("event_id,distance\n101,80\n102,81\n")))
-        .contains("feature columns differ");
+        .contains("other feature columns");
     runSuccessfully("produce", config, writeFile("event_id,distance\n103,80\n104,81\n"));
     assertThat(cluster.countEvents()).isEqualTo(firstOffset + 4);
+  }
+
+  @Test
+  void warnsOfUnknownCategories() throws Exception {
+    updateJob("features: [{name: carrier, categories: [UA]}]");
+    Path input = writeFile("carrier\nUA\n" + "B6\n".repeat(2_000));
+
+    assertThat(runSuccessfully("produce", config, input).errors()).contains("warning: ", "carrier");
   }
 
   @Test

@@ -34,7 +34,7 @@ class ProducerCommandTest {
 
   @Test
   void refusesAFileWhoseDefaultIdWasDeleted(@TempDir Path directory) throws Exception {
-    Path input = writeTwoEvents(directory);
+    Path input = writeTwoEvents(directory, "derived");
     runSuccessfully("produce", config, input);
     long eventCount = cluster.countEvents();
 
@@ -46,7 +46,9 @@ class ProducerCommandTest {
 
   @Test
   void sendsAFileAgainOnlyAfterReuseIsAllowed(@TempDir Path directory) throws Exception {
-    Object[] produce = {"produce", config, "--producer-id=named", writeTwoEvents(directory)};
+    Object[] produce = {
+      "produce", config, "--producer-id=named", writeTwoEvents(directory, "named")
+    };
     runSuccessfully(produce);
     long eventCount = cluster.countEvents();
     assertThat(runSuccessfully("producer", "list", config).output()).containsPattern("named +2 ");
@@ -118,8 +120,9 @@ class ProducerCommandTest {
     assertThat(new ObjectMapper().readTree(json).findValuesAsText("id")).containsExactly("day-2");
   }
 
-  private static Path writeTwoEvents(Path directory) throws IOException {
+  private static Path writeTwoEvents(Path directory, String stream) throws IOException {
     return Files.writeString(
-        directory.resolve("events.csv"), "stream,event_id,label,x,y\ns,1,0,1,4\ns,2,1,-1,6\n");
+        directory.resolve("events.csv"),
+        "stream,event_id,label,x,y\n%1$s,1,0,1,4\n%1$s,2,1,-1,6\n".formatted(stream));
   }
 }

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.cli.CommandResult;
 import io.ecstream.cli.FileRotation;
+import io.ecstream.cli.JavaProcess;
 import io.ecstream.cli.csv.ResultFormat;
-import io.ecstream.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,9 +31,6 @@ class ReplayCommandTest {
       "features: [{name: c, categories: [%s]}]\nloss: squared\noptimizer: {learning_rate: 0.5}";
   private static final String RESULT_HEADER = ResultFormat.DEFAULT.getHeaderLine();
   private static final String HEADER = "stream,event_id,label,x\n";
-
-  /** Exceeds the events of several blocks of a reader. */
-  private static final int LONG_FILE_ROW_COUNT = 20_000;
 
   // The first micro-batch has the error -2 at x = 2, which gives w = 1 and b = 0.5.
   private static final String RESULTS =
@@ -136,7 +133,7 @@ class ReplayCommandTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void findsTheInputOfAnIdThatTwoFilesHave(boolean isListedInOrder) throws IOException {
+  void assignsAKeyThatTwoInputsShareInTheirListedOrder(boolean isListedInOrder) throws IOException {
     String first = "--input=" + writeFile("a.csv", "event_id,x\n1,1\n2,2\n3,3\n");
     String second = "--input=" + writeFile("b.csv", "event_id,x\n3,4\n1,5\n");
     String results =
@@ -154,7 +151,10 @@ class ReplayCommandTest {
     CommandResult result =
         isListedInOrder ? runJob(job, results, first, second) : runJob(job, results, second, first);
 
-    assertThat(result.exitCode()).as(result.errors()).isZero();
+    assertThat(result.exitCode()).as(result.errors()).isEqualTo(isListedInOrder ? 0 : 1);
+    if (!isListedInOrder) {
+      assertThat(result.errors()).contains("offset 0", "is ambiguous", "b.csv and ", "a.csv share");
+    }
   }
 
   @Test
@@ -199,20 +199,6 @@ class ReplayCommandTest {
     Files.writeString(input, Files.readString(input).replace(",,", ",10,"));
     assertThat(runJob(job, results, "--input=" + input, update).errors())
         .contains("mismatch at offset 0", "--input-epoch");
-  }
-
-  @Test
-  @ExpectedFailure("the search for restarts reads an input with one id column")
-  void findsARestartWithAnotherIdColumn() throws IOException {
-    Path input = writeFile("a.csv", "order,parcel,x\n1,11,1\n2,12,1\n");
-    String job = JOB + "columns: {event_id: order}";
-    String update = "--job-update=1=" + writeFile("second.yaml", job.replace("order", "parcel"));
-    String results = RESULT_HEADER + "0,0,0,default,1,,0.0\n1,2,1,default,12,,0.0\n";
-
-    assertThat(
-            runJob(job, results, "--input=" + input, update, "--input-epoch=" + input + "=0")
-                .exitCode())
-        .isZero();
   }
 
   @ParameterizedTest
@@ -276,7 +262,7 @@ class ReplayCommandTest {
   @ParameterizedTest
   @CsvSource({
     "0, 1234, 0",
-    "1, 234, 0",
+    "1, 234, 1",
     "0, 3124, 0",
     "0, 124, 1",
     "0, 134, 1",
@@ -289,18 +275,13 @@ class ReplayCommandTest {
     CommandResult result = runAudit(firstOffset, ids);
 
     assertThat(result.exitCode()).as(result.errors()).isEqualTo(expectedExitCode);
-    assertThat(runAudit(firstOffset, ids, "--partial").exitCode()).isZero();
+    assertThat(runAudit(firstOffset, ids, "--partial").output()).contains("Only their bits");
   }
 
   @Test
-  void requiresAResultForTheFirstEventAfterTheModel() throws IOException {
-    assertThat(runAudit(1, "34").exitCode()).isOne();
-  }
-
-  @Test
-  @ExpectedFailure("without the earlier results, event 2 may be from before the model")
   void requiresAResultForTheFirstEventAfterTheEventsOfAnotherInput() throws IOException {
-    assertThat(runAudit("234", 1, 1, IntStream.of(3, 4)).exitCode()).isOne();
+    assertThat(runAudit("234", 1, 1, IntStream.of(3, 4)).errors())
+        .contains("start at offset 1", "--partial");
   }
 
   @Test
@@ -310,86 +291,115 @@ class ReplayCommandTest {
   }
 
   @Test
-  void countsNoResultOfAnEarlierInputWithTheSameIds() throws IOException {
-    assertThat(runAudit("12", 2, 0, IntStream.of(1, 2, 1, 2)).exitCode()).isZero();
-    assertThat(runAudit("12", 2, 0, IntStream.of(1, 2, 1)).errors()).contains("has no result");
-  }
-
-  @Test
-  void acceptsAModelFromTheMiddleOfAnInputWhoseIdsAnOmittedOneHas() throws IOException {
-    assertThat(runAudit("123", 4, 0, IntStream.of(1, 2, 3, 1, 2, 3)).exitCode()).isZero();
-    assertThat(runAudit("123", 4, 0, IntStream.of(1, 2, 3, 1, 2)).errors())
-        .contains("has no result", "event_id 3,");
-  }
-
-  @Test
-  @ExpectedFailure("offset 0 may be the result of the input's event 1")
   void requiresAResultForTheFirstEventAfterAnOmittedInputWithTheSameIds() throws IOException {
-    assertThat(runAudit("12", 2, 0, IntStream.of(1, 2, 2)).exitCode()).isOne();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void findsTheInputOfTheFirstResultAmongFilesWithoutIds(boolean isListedInOrder)
-      throws IOException {
-    String first = "--input=" + writeFile("a.csv", "c\n" + "B\n".repeat(LONG_FILE_ROW_COUNT));
-    String second = "--input=" + writeFile("b.csv", "c\n" + "A\n".repeat(LONG_FILE_ROW_COUNT));
-
-    CommandResult result =
-        isListedInOrder ? auditLastTwoRows(first, second) : auditLastTwoRows(second, first);
-
-    assertThat(result.exitCode()).as(result.errors()).isZero();
-    assertThat(auditLastTwoRows(first).errors()).contains("probability is 1.0, expected 0.0");
+    assertThat(runAudit("12", 2, 0, IntStream.of(1, 2, 2)).errors()).contains("pass every input");
   }
 
   @Test
-  void readsNoEarlierInputToItsEndIfTheNextEventGivesAnotherPrediction() throws IOException {
-    String rows = "event_id,c\n" + "1,A\n".repeat(10 * LONG_FILE_ROW_COUNT) + "too,many,fields\n";
-    List<String> inputs =
-        List.of(
-            "--input=" + writeFile("a.csv", rows),
-            "--input=" + writeFile("b.csv", "event_id,c\n2,A\n3,B\n"));
-    int offset = 10 * LONG_FILE_ROW_COUNT + 1;
-
-    assertThat(runFromModel(offset, offset, IntStream.of(2, 3), inputs).errors())
-        .contains("probability is 1.0, expected 0.0");
+  void acceptsAnEarlierResultWithoutARowOnlyIfPartial() throws IOException {
+    assertThat(runAudit("12", 1, 0, IntStream.of(9, 1, 2)).errors()).contains("pass every input");
+    assertThat(runAudit("12", 1, 0, IntStream.of(9, 1, 2), "--partial").exitCode()).isZero();
   }
 
   @Test
-  void findsTheFirstResultOfAConcurrentInputAtTheNextRowOfAnother() throws IOException {
-    // The longer rows of b.csv make the rotation read fewer of them.
-    String firstRows = "c\n" + "A\n".repeat(LONG_FILE_ROW_COUNT - 1) + "B\n";
-    String secondRows = "c,note\n" + ("A," + "x".repeat(100) + "\n").repeat(LONG_FILE_ROW_COUNT);
-    List<String> options =
-        List.of(
-            "--input=" + writeFile("a.csv", firstRows),
-            "--input=" + writeFile("b.csv", secondRows),
-            "--partial");
-    IntStream ids = IntStream.range(LONG_FILE_ROW_COUNT - 2, LONG_FILE_ROW_COUNT);
-    int offset = 2 * LONG_FILE_ROW_COUNT - 3;
-
-    CommandResult result = runFromModel(offset, offset, ids, options);
-
-    assertThat(result.exitCode()).as(result.errors()).isZero();
+  void refusesARepeatedKeyUnlessTheResultsStartAtOffsetZero() throws IOException {
+    assertThat(runAudit("1231", 2, 1, IntStream.of(2, 3, 1), "--partial").errors())
+        .contains("several input rows have the key of offset 3");
+    assertThat(runAudit("1123", 2, 2, IntStream.of(2, 3), "--partial").exitCode()).isZero();
   }
 
   @Test
-  @ExpectedFailure("the first input that gives the first prediction counts as replayed")
-  void findsTheInputOfTheFirstResultIfAnEarlierFileHasAnEqualRow() throws IOException {
-    String rows = "c\n" + "A\n".repeat(LONG_FILE_ROW_COUNT - 1);
+  void omitsTheRowsThatProduceSkipped() throws IOException {
+    String first = "--input=" + writeFile("a.csv", "event_id,label,x\n1,,1\n2,0,1\n");
+    Path second = writeFile("b.csv", "event_id,label,x\n2,5,1\n3,,1\n1,,9\n3,,1\n1,0,1\n");
+    String results =
+        RESULT_HEADER
+            + """
+            0,0,0,default,1,,0.0
+            1,0,0,default,2,0,0.0
+            2,1,1,default,3,,0.0
+            3,1,1,default,3,,0.0
+            4,2,1,default,1,0,0.0
+            """;
 
-    CommandResult result =
-        auditLastTwoRows(
-            "--input=" + writeFile("a.csv", rows + "B\n"),
-            "--input=" + writeFile("b.csv", rows + "A\n"));
-
-    assertThat(result.exitCode()).as(result.errors()).isZero();
+    assertThat(runJob(JOB, results, first, "--input=" + second).errors())
+        .contains("has no result", "--skip-committed");
+    assertThat(
+            runJob(JOB, results, first, "--input=" + second, "--skip-committed=" + second).output())
+        .contains("5 results");
   }
 
   @Test
-  void comparesTheEventsWithAnyNumberOfEarlierResults() throws IOException {
-    IntStream ids = IntStream.concat(IntStream.range(10, 500_011), IntStream.of(2));
-    assertThat(runAudit("12", 500_001, 0, ids).errors()).contains("has no result", "event_id 1,");
+  void expectsNoResultsAtSkippedOffsets() throws IOException {
+    String results = RESULTS.replace("2,1,1,a,2,,1.5\n", "");
+
+    assertThat(runReplay(results).errors()).contains("expected offset 2", "--skipped-offsets");
+    assertThat(runReplay(results, "--skipped-offsets=2-2").output())
+        .contains("3 results", "1 events have no result");
+    assertThat(runReplay(RESULTS, "--skipped-offsets=2-2").errors()).contains("expected offset 3");
+    assertThat(runReplay(RESULTS, "--skipped-offsets=4-4").errors())
+        .contains("only 0 input events");
+    assertThat(runReplay(RESULTS, "--skipped-offsets=2-1").errors()).contains("FIRST-LAST");
+    String prefix = results.replace("3,3,1,b,2,,0.5\n", "");
+    assertThat(runReplay(prefix, "--skipped-offsets=2-2").errors()).contains("2 lack one");
+    assertThat(runReplay(prefix, "--skipped-offsets=2-2", "--skipped-offsets=3-3").exitCode())
+        .isZero();
+  }
+
+  @Test
+  void namesARepeatedKeyThatMayBeAtASkippedOffset() throws IOException {
+    String input = "--input=" + writeFile("a.csv", "event_id,c\n1,B\n1,A\n");
+    String job = CATEGORY_JOB.formatted("A") + "\ninitial_model: {weights: [3]}";
+
+    assertThat(
+            runJob(job, RESULT_HEADER + "1,1,0,default,1,,3.0\n", input, "--skipped-offsets=0-0")
+                .errors())
+        .contains("is ambiguous", "skipped offsets");
+  }
+
+  @Test
+  void checksTheResultsBeforeAnInvalidRowOnlyIfPartial() throws IOException {
+    String input = "--input=" + writeFile("a.csv", "event_id,x\n1,1\n2,text\n3,1\n");
+    String results = RESULT_HEADER + "0,0,0,default,1,,0.0\n";
+
+    assertThat(runJob(JOB, results, input).errors()).contains("line 3");
+    assertThat(runJob(JOB, results, input, "--partial").exitCode()).isZero();
+    assertThat(runJob(JOB, results + "1,0,0,default,3,,0.0\n", input, "--partial").errors())
+        .contains("has no input event", "line 3");
+  }
+
+  @Test
+  void needsNoHeapForTheRowsThatLaterResultsOvertake() throws Exception {
+    Path input = writeFile("a.csv", "x\n" + "1\n".repeat(2_000_000));
+    Path results = writeFile("results.csv", RESULT_HEADER + "0,0,0,default,1999999,,0.0\n");
+
+    assertThat(runWithHeap("-Xmx48m", input, results)).contains("1 results");
+  }
+
+  @Test
+  void namesTheHeapLimitInsteadOfAnOutOfMemoryError() throws Exception {
+    Path input = writeFile("a.csv", "note,x\n" + ("n".repeat(900_000) + ",1\n").repeat(60));
+
+    assertThat(runWithHeap("-Xmx10m", input, writeFile("results.csv", RESULT_HEADER)))
+        .contains("ECSTREAM_JAVA_OPTIONS=-Xmx")
+        .hasLineCount(1);
+  }
+
+  /** Returns the output and the errors of a partial replay in a JVM with {@code heapOption}. */
+  private String runWithHeap(String heapOption, Path input, Path results) throws Exception {
+    Path log = directory.resolve("log");
+    try (JavaProcess replay =
+        JavaProcess.startCommandWithOption(
+            log,
+            heapOption,
+            "replay",
+            "--job=" + writeFile("job.yaml", JOB),
+            "--input=" + input,
+            "--results=" + results,
+            "--partial")) {
+      replay.process().waitFor();
+    }
+    return Files.readString(log);
   }
 
   @Test
@@ -432,13 +442,6 @@ class ReplayCommandTest {
     List<String> arguments = new ArrayList<>(List.of("--input=" + input));
     arguments.addAll(List.of(options));
     return runFromModel(modelOffset, firstOffset, resultIds, arguments);
-  }
-
-  /** Replays the last two rows, of category A, of the second of two long files. */
-  private CommandResult auditLastTwoRows(String... inputOptions) throws IOException {
-    int offset = 2 * LONG_FILE_ROW_COUNT - 2;
-    IntStream ids = IntStream.range(LONG_FILE_ROW_COUNT - 2, LONG_FILE_ROW_COUNT);
-    return runFromModel(offset, offset, ids, List.of(inputOptions));
   }
 
   private CommandResult runFromModel(
