@@ -76,11 +76,6 @@ class StoredDataCompatibilityTest {
       }
       // The stored producer and its cursor make produce send only the appended row.
       Files.writeString(events, "appended,-1,1,1,2,3\n", StandardOpenOption.APPEND);
-      if (archive.endsWith("0.3.0.tar.xz")) {
-        // The file has an id with leading zeros, which the cursor of this release does not cover.
-        assertThat(runForFailure("produce", config, events)).contains("007 from 7");
-        runSuccessfully("produce", config, "--skip-committed", events);
-      }
       runSuccessfully("produce", config, events);
       runSuccessfully("consume", config, "--output", results, "--until-end");
       assertThat(Files.readAllLines(results)).hasSize(expectedLines.size() + 1);

@@ -283,11 +283,9 @@ public final class EventCsvReader implements Closeable {
     return eventLines;
   }
 
-  /**
-   * Returns the line of the event at {@code row} of those that {@link #readEvents} returned last.
-   */
-  public long getLine(int row) {
-    return lines[row];
+  /** Returns the lines of the events that {@link #readEvents} returned last. */
+  public long[] getLines() {
+    return lines;
   }
 
   /**

@@ -11,7 +11,6 @@ final class EntryTable {
   private static final int INITIAL_CAPACITY = 1 << 10;
 
   private ByteBuffer bytes = ByteBuffer.allocate(INITIAL_CAPACITY * KeyEntry.BYTES);
-  private MemorySegment entries = MemorySegment.ofArray(bytes.array());
 
   /** The index of an entry plus 1, or 0. At most half of the slots are used. */
   private int[] slots = new int[2 * INITIAL_CAPACITY];
@@ -23,7 +22,6 @@ final class EntryTable {
   void addEntry(KeyEntry entry) {
     if (!bytes.hasRemaining()) {
       bytes = ByteBuffer.allocate(2 * bytes.capacity()).put(bytes.flip());
-      entries = MemorySegment.ofArray(bytes.array());
       slots = new int[2 * slots.length];
       for (int index = 0; index < countEntries(); index++) {
         assignSlot(index);
@@ -37,8 +35,8 @@ final class EntryTable {
   void findEntries(EventKey key, List<KeyEntry> matches) {
     int mask = slots.length - 1;
     for (int slot = (int) key.high() & mask; slots[slot] != 0; slot = (slot + 1) & mask) {
-      if (KeyEntry.readKeyHigh(entries, slots[slot] - 1) == key.high()) {
-        KeyEntry entry = KeyEntry.readEntry(entries, slots[slot] - 1);
+      if (KeyEntry.readKeyHigh(bytes, slots[slot] - 1) == key.high()) {
+        KeyEntry entry = KeyEntry.readEntry(bytes, slots[slot] - 1);
         if (entry.key().equals(key)) {
           matches.add(entry);
         }
@@ -55,7 +53,7 @@ final class EntryTable {
     long[] order = new long[countEntries()];
     for (int index = 0; index < order.length; index++) {
       order[index] =
-          SortedRun.computeBucket(KeyEntry.readKeyHigh(entries, index)) << INDEX_BITS | index;
+          SortedRun.computeBucket(KeyEntry.readKeyHigh(bytes, index)) << INDEX_BITS | index;
     }
     Arrays.sort(order);
     ByteBuffer sorted = ByteBuffer.allocate(bytes.position());
@@ -63,12 +61,12 @@ final class EntryTable {
       int index = (int) value & ((1 << INDEX_BITS) - 1);
       sorted.put(bytes.array(), index * KeyEntry.BYTES, KeyEntry.BYTES);
     }
-    return new SortedRun(MemorySegment.ofArray(sorted.array()));
+    return SortedRun.wrapSegment(MemorySegment.ofArray(sorted.array()));
   }
 
   private void assignSlot(int index) {
     int mask = slots.length - 1;
-    int slot = (int) KeyEntry.readKeyHigh(entries, index) & mask;
+    int slot = (int) KeyEntry.readKeyHigh(bytes, index) & mask;
     while (slots[slot] != 0) {
       slot = (slot + 1) & mask;
     }

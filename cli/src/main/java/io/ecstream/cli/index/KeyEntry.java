@@ -1,9 +1,6 @@
 package io.ecstream.cli.index;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 
 /**
  * The first row of one {@link Reservation} that has a key. Stored as three big-endian int64 words:
@@ -19,16 +16,14 @@ record KeyEntry(EventKey key, int fieldsHash, int reservation, long row) {
   static final int MAX_RESERVATION = (1 << 24) - 1;
 
   private static final int ROW_BITS = 40;
-  private static final ValueLayout.OfLong WORD =
-      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
 
-  static long readKeyHigh(MemorySegment entries, long index) {
-    return entries.get(WORD, index * BYTES);
+  static long readKeyHigh(ByteBuffer entries, int index) {
+    return entries.getLong(index * BYTES);
   }
 
-  static KeyEntry readEntry(MemorySegment entries, long index) {
-    long hashes = entries.get(WORD, index * BYTES + Long.BYTES);
-    long location = entries.get(WORD, index * BYTES + 2 * Long.BYTES);
+  static KeyEntry readEntry(ByteBuffer entries, int index) {
+    long hashes = entries.getLong(index * BYTES + Long.BYTES);
+    long location = entries.getLong(index * BYTES + 2 * Long.BYTES);
     return new KeyEntry(
         new EventKey(readKeyHigh(entries, index), (int) (hashes >>> Integer.SIZE)),
         (int) hashes,

@@ -3,7 +3,7 @@ package io.ecstream.cli.index;
 import io.ecstream.files.FileSync;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,7 +71,7 @@ final class KeyStore implements AutoCloseable {
       table = new EntryTable();
     }
     for (byte[] record : log.readNewRecords()) {
-      MemorySegment entries = MemorySegment.ofArray(record);
+      ByteBuffer entries = ByteBuffer.wrap(record);
       for (int index = 0; index < record.length / KeyEntry.BYTES; index++) {
         table.addEntry(KeyEntry.readEntry(entries, index));
       }
@@ -107,10 +107,10 @@ final class KeyStore implements AutoCloseable {
     long entryCount = table.countEntries();
     long firstGeneration = generation;
     for (int index = runs.size() - 1;
-        index >= 0 && runs.get(index).countEntries() <= 2 * entryCount;
+        index >= 0 && runs.get(index).entryCount() <= 2 * entryCount;
         index--) {
       sources.add(runs.get(index));
-      entryCount += runs.get(index).countEntries();
+      entryCount += runs.get(index).entryCount();
       firstGeneration = runNames.get(index).firstGeneration();
     }
     Path temporaryFile = directory.resolve("run-incomplete");

@@ -7,13 +7,20 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Immutable entries in the order of their bucket, which is the first 40 bits of the key. */
-record SortedRun(MemorySegment entries) {
+/**
+ * Immutable entries in the order of their bucket, which is the first 40 bits of the key.
+ *
+ * @param chunks each but the last has {@link #CHUNK_ENTRIES}. Before the JIT compiler has optimized
+ *     it, an access to a buffer is far cheaper than one to a memory segment
+ */
+record SortedRun(List<ByteBuffer> chunks, long entryCount) {
   static final int BUCKET_BITS = 40;
 
+  private static final int CHUNK_ENTRIES = 1 << 19;
   private static final int INTERPOLATION_STEPS = 3;
   private static final int WRITE_BUFFER_BYTES = KeyEntry.BYTES << 15;
 
@@ -22,8 +29,18 @@ record SortedRun(MemorySegment entries) {
       if (channel.size() % KeyEntry.BYTES != 0) {
         throw KeyIndex.createDamageException(file);
       }
-      return new SortedRun(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena));
+      return wrapSegment(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena));
     }
+  }
+
+  static SortedRun wrapSegment(MemorySegment content) {
+    List<ByteBuffer> chunks = new ArrayList<>();
+    long chunkBytes = (long) CHUNK_ENTRIES * KeyEntry.BYTES;
+    for (long offset = 0; offset < content.byteSize(); offset += chunkBytes) {
+      long length = Math.min(chunkBytes, content.byteSize() - offset);
+      chunks.add(content.asSlice(offset, length).asByteBuffer());
+    }
+    return new SortedRun(chunks, content.byteSize() / KeyEntry.BYTES);
   }
 
   static long computeBucket(long keyHigh) {
@@ -40,14 +57,14 @@ record SortedRun(MemorySegment entries) {
     ByteBuffer buffer = ByteBuffer.allocate(WRITE_BUFFER_BYTES);
     try (FileChannel output =
         FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-      for (long remaining = runs.stream().mapToLong(SortedRun::countEntries).sum();
+      for (long remaining = runs.stream().mapToLong(SortedRun::entryCount).sum();
           remaining > 0;
           remaining--) {
         int next = 0;
         for (int candidate = 1; candidate < buckets.length; candidate++) {
           next = buckets[candidate] < buckets[next] ? candidate : next;
         }
-        KeyEntry entry = KeyEntry.readEntry(runs.get(next).entries, indexes[next]++);
+        KeyEntry entry = runs.get(next).readEntry(indexes[next]++);
         buckets[next] = runs.get(next).readBucket(indexes[next]);
         if (isRetained.test(entry)) {
           entry.writeEntry(buffer);
@@ -63,15 +80,11 @@ record SortedRun(MemorySegment entries) {
     }
   }
 
-  long countEntries() {
-    return entries.byteSize() / KeyEntry.BYTES;
-  }
-
   /** Adds the entries with {@code key} to {@code matches}. */
   void findEntries(EventKey key, List<KeyEntry> matches) {
     long bucket = computeBucket(key.high());
     for (long index = findFirstIndex(bucket); readBucket(index) == bucket; index++) {
-      KeyEntry entry = KeyEntry.readEntry(entries, index);
+      KeyEntry entry = readEntry(index);
       if (entry.key().equals(key)) {
         matches.add(entry);
       }
@@ -83,7 +96,6 @@ record SortedRun(MemorySegment entries) {
    * uniform, so interpolation comes within a few entries. An exponential search covers the rest.
    */
   private long findFirstIndex(long bucket) {
-    long entryCount = countEntries();
     double entriesPerBucket = Math.scalb((double) entryCount, -BUCKET_BITS);
     long low = (long) (bucket * entriesPerBucket);
     for (int step = 1; step < INTERPOLATION_STEPS && low < entryCount; step++) {
@@ -110,10 +122,18 @@ record SortedRun(MemorySegment entries) {
     return low;
   }
 
+  private KeyEntry readEntry(long index) {
+    return KeyEntry.readEntry(getChunk(index), (int) (index % CHUNK_ENTRIES));
+  }
+
+  private ByteBuffer getChunk(long index) {
+    return chunks.get((int) (index / CHUNK_ENTRIES));
+  }
+
   /** After the last entry, returns a value above every bucket. */
   private long readBucket(long index) {
-    return index * KeyEntry.BYTES < entries.byteSize()
-        ? computeBucket(KeyEntry.readKeyHigh(entries, index))
+    return index < entryCount
+        ? computeBucket(KeyEntry.readKeyHigh(getChunk(index), (int) (index % CHUNK_ENTRIES)))
         : Long.MAX_VALUE;
   }
 }

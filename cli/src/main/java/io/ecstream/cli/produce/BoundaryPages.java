@@ -54,7 +54,8 @@ final class BoundaryPages {
         Map<String, Boundaries> entries = parsePage(page);
         boundariesByProducer.putAll(entries);
         for (String producerId : entries.keySet()) {
-          pageIndexesByProducer.put(producerId, isWritable ? pageIndex : null);
+          // For an earlier format, that is the next page, whose entry replaces this one.
+          pageIndexesByProducer.put(producerId, openPageIndex);
         }
       }
     }

@@ -11,24 +11,42 @@ import io.ecstream.cli.produce.InputCursor.EpochStart;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.concurrent.ForkJoinTask;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Takes events from a CSV, and compares those taken so far with an {@link InputCursor}. */
 final class InputPosition {
+  /** Receives consecutive events, the first of which has {@code firstIndex}. */
+  interface BlockVisitor {
+    void visitBlock(EventColumns events, long firstIndex, IntToLongFunction lines)
+        throws IOException, InterruptedException;
+  }
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Block(EventColumns events, long[] lines) {}
+
+  /** The events of a file up to this size are parsed only once. */
+  private static final long MAX_READ_AHEAD_BYTES =
+      Math.min(512 << 20, Runtime.getRuntime().maxMemory() / 8);
+
   final InputLayout layout;
 
   private final EventCsvReader reader;
-  private final long emptyRowStart;
+  private final CommittedPrefix prefix;
   private final PrefixDigest digest = new PrefixDigest();
   private final AddedFeatureDigest addedDigest;
   private final TextIdDigest textIdDigest = new TextIdDigest();
   private final boolean acceptsUnterminatedLine;
   private EventChecksums checksums = EventChecksums.EMPTY;
   private @Nullable EventColumns untakenEvents;
+  private final Queue<Block> laterBlocks = new ArrayDeque<>();
+  private long[] loadedLines = {};
   private long loadedIndex;
   private @Nullable Boolean mayInputGrow;
 
@@ -41,7 +59,7 @@ final class InputPosition {
       CommittedPrefix prefix,
       boolean acceptsUnterminatedLine) {
     reader.setCommittedPrefix(prefix);
-    this.emptyRowStart = prefix.emptyRowStart();
+    this.prefix = prefix;
     this.layout = layout;
     this.reader = reader;
     this.acceptsUnterminatedLine = acceptsUnterminatedLine;
@@ -64,10 +82,15 @@ final class InputPosition {
   /** Reads events unless some are untaken, and returns how many are; 0 at the end of the input. */
   int loadEvents() throws InterruptedException {
     if (untakenEvents == null) {
-      untakenEvents = reader.readEvents();
+      Block block = laterBlocks.isEmpty() ? readBlock(reader) : laterBlocks.remove();
+      if (block == null) {
+        return 0;
+      }
+      untakenEvents = block.events();
+      loadedLines = block.lines();
       loadedIndex = getEventCount();
     }
-    return untakenEvents == null ? 0 : Columns.countEvents(untakenEvents);
+    return Columns.countEvents(untakenEvents);
   }
 
   /**
@@ -81,10 +104,7 @@ final class InputPosition {
     if (eventCount == 0 || acceptsUnterminatedLine || reader.getUnterminatedLine() == 0) {
       return eventCount;
     }
-    if (mayInputGrow == null) {
-      mayInputGrow = reader.mayGrow();
-    }
-    if (!mayInputGrow) {
+    if (!mayGrow(reader)) {
       return eventCount;
     }
     long terminatedCount = reader.getUnterminatedStartIndex() - getEventCount();
@@ -97,9 +117,76 @@ final class InputPosition {
         "the last line has no line break, and the file is still being written or has left its path; run the command on it once it is complete, or pass --accept-unterminated-line");
   }
 
+  /**
+   * Passes the sendable events of a regular file from this position on to {@code visitor}, without
+   * taking them. It stops at an invalid row. If the events exceed {@link #MAX_READ_AHEAD_BYTES}, it
+   * then passes those of the whole file. Call this once.
+   */
+  void visitLaterEvents(BlockVisitor visitor) throws IOException, InterruptedException {
+    try {
+      int loadedCount = loadSendableEvents();
+      if (loadedCount == 0) {
+        return;
+      }
+      visitor.visitBlock(peekEvents(loadedCount), getEventCount(), this::getLine);
+      long index = getEventCount() + loadEvents();
+      for (long byteCount = 0; byteCount < MAX_READ_AHEAD_BYTES; ) {
+        Block block = readBlock(reader);
+        if (block == null) {
+          return;
+        }
+        laterBlocks.add(block);
+        byteCount += block.events().getSerializedSize();
+        index = visitSendableEvents(reader, block, index, visitor);
+      }
+      try (EventCsvReader secondReader = layout.reopenReader(reader)) {
+        secondReader.setCommittedPrefix(prefix);
+        index = 0;
+        for (Block block = readBlock(secondReader);
+            block != null;
+            block = readBlock(secondReader)) {
+          index = visitSendableEvents(secondReader, block, index, visitor);
+        }
+      }
+    } catch (CsvException _) {
+      // loadEvents throws it again after the events before it are taken.
+    }
+  }
+
+  /** Returns the index after {@code block}, which {@code source} has returned last. */
+  private long visitSendableEvents(
+      EventCsvReader source, Block block, long firstIndex, BlockVisitor visitor)
+      throws IOException, InterruptedException {
+    int eventCount = Columns.countEvents(block.events());
+    boolean withholdsLastLine =
+        block.lines()[eventCount - 1] == source.getUnterminatedLine()
+            && !acceptsUnterminatedLine
+            && mayGrow(source);
+    visitor.visitBlock(
+        Columns.sliceEvents(block.events(), 0, eventCount - (withholdsLastLine ? 1 : 0)),
+        firstIndex,
+        row -> block.lines()[row]);
+    return firstIndex + eventCount;
+  }
+
+  private boolean mayGrow(EventCsvReader source) throws InterruptedException {
+    if (!source.equals(reader)) {
+      return source.mayGrow();
+    }
+    if (mayInputGrow == null) {
+      mayInputGrow = reader.mayGrow();
+    }
+    return mayInputGrow;
+  }
+
+  private static @Nullable Block readBlock(EventCsvReader source) throws InterruptedException {
+    EventColumns events = source.readEvents();
+    return events == null ? null : new Block(events, source.getLines());
+  }
+
   /** Returns the line of the loaded event that is {@code row} events after the taken ones. */
   long getLine(int row) {
-    return reader.getLine((int) (getEventCount() - loadedIndex) + row);
+    return loadedLines[(int) (getEventCount() - loadedIndex) + row];
   }
 
   /** Returns {@code eventCount} of the loaded events without taking them. */
@@ -154,7 +241,7 @@ final class InputPosition {
             addedDigest.computeHash(sentEpoch));
     EmptyRows emptyRows =
         new EmptyRows(
-            reader.getLayout().eventId() < 0 ? emptyRowStart : getEventCount(),
+            reader.getLayout().eventId() < 0 ? prefix.emptyRowStart() : getEventCount(),
             reader.getFirstEmptyRowIndex() < getEventCount());
     return new InputCursor(
         emptyRows,

@@ -113,8 +113,7 @@ record InputRun(
       }
       long token = keyCheck.startRun();
       if (matcher.reader().isRegularFile()) {
-        keyCheck.checkFile(
-            matcher.reader(), position.layout, getPrefix(), settings.acceptsUnterminatedLine());
+        keyCheck.checkFile(position);
       }
       commitInput(firstEvent);
       ProducerOptions options =

@@ -1,7 +1,5 @@
 package io.ecstream.cli.produce;
 
-import io.ecstream.cli.csv.CommittedPrefix;
-import io.ecstream.cli.csv.EventCsvReader;
 import io.ecstream.cli.index.InputProgress;
 import io.ecstream.protocol.v1.EventColumns;
 import java.io.IOException;
@@ -27,13 +25,8 @@ interface KeyCheck {
     return 0;
   }
 
-  /** Reads the regular file of {@code openReader} once more, to its end, and checks its rows. */
-  default void checkFile(
-      EventCsvReader openReader,
-      InputLayout layout,
-      CommittedPrefix prefix,
-      boolean acceptsUnterminatedLine)
-      throws IOException, InterruptedException {}
+  /** Checks the rows of a regular file from {@code position} to its end. */
+  default void checkFile(InputPosition position) throws IOException, InterruptedException {}
 
   /** Called once the producer id is open, and the rows of {@code latest} are skipped. */
   default void recordOpening(InputProgress latest) throws IOException, InterruptedException {}

@@ -1,8 +1,5 @@
 package io.ecstream.cli.produce;
 
-import io.ecstream.cli.csv.CommittedPrefix;
-import io.ecstream.cli.csv.CsvException;
-import io.ecstream.cli.csv.EventCsvReader;
 import io.ecstream.cli.index.Conflict;
 import io.ecstream.cli.index.EventKey;
 import io.ecstream.cli.index.IndexSession;
@@ -109,33 +106,14 @@ final class OverlapCheck implements KeyCheck {
   }
 
   @Override
-  public void checkFile(
-      EventCsvReader openReader,
-      InputLayout layout,
-      CommittedPrefix prefix,
-      boolean acceptsUnterminatedLine)
-      throws IOException, InterruptedException {
-    try (EventCsvReader reader = layout.reopenReader(openReader)) {
-      reader.setCommittedPrefix(prefix);
-      long index = 0;
-      for (EventColumns events = reader.readEvents();
-          events != null;
-          events = reader.readEvents()) {
-        int eventCount = Columns.countEvents(events);
-        if (reader.getLine(eventCount - 1) == reader.getUnterminatedLine()
-            && !acceptsUnterminatedLine
-            && reader.mayGrow()) {
-          events = Columns.sliceEvents(events, 0, --eventCount);
-        }
-        addRows(layout, events, index, reader::getLine);
-        index += eventCount;
-        if (batch.size() >= BATCH_ROW_COUNT) {
-          checkBatch();
-        }
-      }
-    } catch (CsvException _) {
-      // The sender reports the invalid row after it has sent the events before it.
-    }
+  public void checkFile(InputPosition position) throws IOException, InterruptedException {
+    position.visitLaterEvents(
+        (events, firstIndex, lines) -> {
+          addRows(position.layout, events, firstIndex, lines);
+          if (batch.size() >= BATCH_ROW_COUNT) {
+            checkBatch();
+          }
+        });
     checkBatch();
     commitBoundaries();
   }

@@ -190,7 +190,7 @@ class EventCsvReaderTest extends CsvReaderFixture {
     try (EventCsvReader reader = EventCsvReader.open(file, options, job.build())) {
       reader.setCommittedPrefix(new CommittedPrefix(2, 2));
       assertThat(reader.readEvents()).isNotNull();
-      assertThat(List.of(0, 1, 2, 3)).map(reader::getLine).containsExactly(2L, 5L, 6L, 7L);
+      assertThat(reader.getLines()).containsExactly(2L, 5L, 6L, 7L);
     }
   }
 

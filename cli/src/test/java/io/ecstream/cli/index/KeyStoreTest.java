@@ -24,7 +24,7 @@ class KeyStoreTest {
     int rowCount = 0;
     try (KeyStore first = new KeyStore(directory);
         KeyStore second = new KeyStore(directory)) {
-      while (rowCount < 700_000) {
+      while (rowCount < 1_200_000) {
         int endRow = rowCount + 1 + random.nextInt(50_000);
         addRows(random.nextBoolean() ? first : second, rowCount, endRow);
         rowCount = endRow;

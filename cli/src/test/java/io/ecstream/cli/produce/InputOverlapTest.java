@@ -191,6 +191,19 @@ class InputOverlapTest {
   }
 
   @Test
+  void checksAFileThatExceedsTheHeapToItsEndBeforeItSends() throws Exception {
+    runSuccessfully("produce", config, writeRows("large", "1999999,0"));
+    Path input = writeRange("large", 0, 2_000_000);
+    Path log = directory.resolve("log");
+    try (JavaProcess produce =
+        JavaProcess.startCommandWithOption(log, "-Xmx96m", "produce", config, input)) {
+      assertThat(produce.process().waitFor()).isOne();
+    }
+    assertThat(log).content().contains("line 2000001", "Nothing was sent");
+    assertThat(consumeEventIds()).hasSize(1);
+  }
+
+  @Test
   void namesAnIndexDirectoryThatCannotBeWritten() throws IOException {
     String option = "--index-directory=" + writeFile("");
     assertThat(runForFailure("produce", config, option, writeRange("unwritable", 0, 1)))
@@ -227,7 +240,9 @@ class InputOverlapTest {
         .contains("event number 3 of producer '" + stream);
     runSuccessfully("produce", config, writeRange(stream, 3, 6));
     runForFailure("produce", config, getOtherMachine(), writeRange(stream, 5, 7));
-    assertThat(consumeEventIds()).hasSize(6);
+    runSuccessfully("produce", config, SKIP, "--producer-id=" + stream, writeRange(stream, 0, 3));
+    runSuccessfully("produce", config, SKIP, writeRange(stream, 2, 7));
+    assertThat(consumeEventIds()).hasSize(7).doesNotHaveDuplicates();
   }
 
   private String getOtherMachine() {
