@@ -1,5 +1,7 @@
 # `produce` repeated a copy whose first rows were changed
 
+> Superseded by [`produce` finds overlaps in a local index of keys](produce-key-index.md).
+
 - **Found by** an independent model tester (third review of the file commands), as the cost of [another fix](bug-equal-last-rows-refused.md).
 - **Symptom.** A copy under another path with three of its first four rows changed was sent whole, with exit code 0. So was a copy in another order.
 - **Cause.** Only the first and last four events were recorded, and those do not distinguish a copy from a daily file whose ids restart and whose last rows are idle.

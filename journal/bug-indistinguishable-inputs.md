@@ -1,5 +1,7 @@
 # Inputs that `produce` cannot tell apart
 
+> Superseded by [`produce` finds overlaps in a local index of keys](produce-key-index.md).
+
 Found by a model that read this journal. All are open, and have expected failures in `ProduceCommandTest` and `InputIdentityTest`.
 
 | Bug | Why it is open |

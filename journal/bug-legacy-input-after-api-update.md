@@ -1,5 +1,7 @@
 # `produce` repeated a file of 0.2.0 after the API had removed a feature
 
+> Superseded by [`produce` finds overlaps in a local index of keys](produce-key-index.md).
+
 - **Found by** a model that read this journal.
 - **Symptom.** The file without that column was sent again.
 - **Cause.** Only the command `job update` set the marker of such inputs.

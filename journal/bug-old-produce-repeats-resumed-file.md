@@ -1,5 +1,7 @@
 # 0.2.0's `produce` repeated a file that a later release had resumed
 
+> Superseded by [`produce` finds overlaps in a local index of keys](produce-key-index.md).
+
 - **Found by** a model that read this journal.
 - **Symptom.** The ids 1, 2, 3 got two results each, with exit code 0. So did those of a file that a later release sent first.
 - **Cause.** That binary takes any other cursor for another file, and opens `ID-2`, `ID-3` and so on until one has no events.

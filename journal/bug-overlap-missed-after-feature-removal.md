@@ -1,5 +1,7 @@
 # `produce` repeated a window that lacked a removed feature's column
 
+> Superseded by [`produce` finds overlaps in a local index of keys](produce-key-index.md).
+
 - **Found by** an independent model tester (clients and files); [an earlier fix](bug-overlap-missed-with-duplicate-row.md) left it.
 - **Symptom.** After a job update removed `y`, a window without that column was sent whole, with exit code 0. So was a window with it, over a sent file without it.
 - **Cause.** Each stored hash covered all features of one job.

@@ -1,5 +1,7 @@
 # `produce` repeated a window whose compared events all recurred
 
+> Superseded by [`produce` finds overlaps in a local index of keys](produce-key-index.md).
+
 - **Found by** an independent model tester (clients and files); [an earlier fix](bug-overlap-missed-with-duplicate-row.md) left it.
 - **Symptom.** Two windows had each row twice and shared 40 rows. Both were sent whole, with exit code 0.
 - **Cause.** One of the four events had to occur exactly once in the file, since equal rows are ordinary where ids are reused.

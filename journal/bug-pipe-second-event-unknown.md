@@ -1,5 +1,7 @@
 # `produce` did not index a second event that arrived late
 
+> Superseded by [`produce` finds overlaps in a local index of keys](produce-key-index.md).
+
 - **Found by** an independent model tester of the file commands.
 - **Symptom.** The saved input, with its first row corrected, was sent again.
 - **Cause.** The leading events came from the first block only.

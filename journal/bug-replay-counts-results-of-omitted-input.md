@@ -1,5 +1,7 @@
 # `replay --model` exited 0 with missing results if an omitted input had the same ids
 
+> Superseded by [`replay` assigns results to rows by their order](replay-without-search.md).
+
 - **Found by** an independent model tester (review of the file commands); [an earlier fix](bug-replay-earlier-result-counts-twice.md) left it.
 - **Symptom.** Two files without ids were sent, and the model was from the middle of the second. With only that `--input`, `replay` passed the results without their last ten.
 - **Cause.** An input may merge several producers, so an earlier result accounted for an event below the input's first replayed one. The omitted file's results had those keys.

@@ -1,5 +1,7 @@
 # `replay --model` still exited 0 with missing results
 
+> Superseded by [`replay` assigns results to rows by their order](replay-without-search.md).
+
 - **Found by** an independent model tester (review of the file commands).
 - **Symptom.** Two files without ids were sent, one before the model and one after it. `replay` passed the results without their last ten.
   It also passed absent results above an input's first replayed event, if the earlier results were incomplete or over 500,000.

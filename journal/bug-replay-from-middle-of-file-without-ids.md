@@ -1,5 +1,7 @@
 # `replay --model` failed correct results from the middle of a file without ids
 
+> Superseded by [`replay` assigns results to rows by their order](replay-without-search.md).
+
 - **Found by** an independent model tester (review of the file commands), as a lead.
 - **Symptom.** Three files of 30,000 rows were sent, and the model was from row 20,000 of the second. `replay` reported a mismatch at the first result, with the inputs in the order in which they were sent.
 - **Cause.** The inputs are read in rotation until one has the result's key. Every file without ids has that key, so the event came from the file that reached it first.

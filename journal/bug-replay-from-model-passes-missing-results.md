@@ -1,5 +1,7 @@
 # `replay --model` exited 0 with missing results
 
+> Superseded by [`replay` assigns results to rows by their order](replay-without-search.md).
+
 - **Found by** an independent model tester (review of the file commands).
 - **Symptom.** It passed a result file that lacked its last 1,999 results, or an unlabelled event in the middle.
 - **Cause.** An input may start before the model, so `--model` skipped the search for events without a result.

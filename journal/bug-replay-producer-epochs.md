@@ -1,5 +1,7 @@
 # `replay` failed correct results of a restarted or older producer
 
+> Superseded by [`replay` assigns results to rows by their order](replay-without-search.md).
+
 - **Found by:** an independent model tester (files).
 - **Symptom:** Correct results failed under every `--input-epoch` after the documented restart for an added category, and with `--model` for a producer from before that model.
 - **Cause:** A file had one epoch, and with `--model` no earlier job was known.

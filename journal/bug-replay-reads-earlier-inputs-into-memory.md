@@ -1,5 +1,7 @@
 # `replay --model` ran out of memory on correct results after a producer's restart
 
+> Superseded by [`replay` assigns results to rows by their order](replay-without-search.md).
+
 - **Found by** an independent model tester (review of the file commands), as a regression of [another fix](bug-replay-from-middle-of-file-without-ids.md).
 - **Symptom.** A file of a million events with 40 features preceded the model. The producer of a second file was restarted after a job update added a feature. With both inputs and a heap of 512 MiB, `replay` ended with
   `OutOfMemoryError`, where it had passed in 7 s before that fix. A wrong prediction gave the same error instead of its offset.

@@ -1,5 +1,7 @@
 # `replay` failed correct results if two files had one id
 
+> Superseded by [`replay` assigns results to rows by their order](replay-without-search.md).
+
 - **Found by:** an independent model tester (files).
 - **Symptom:** A shipment that was scored on two days gave "mismatch", which blames the cluster.
 - **Cause:** All inputs shared one queue per key, filled one block of each in rotation.

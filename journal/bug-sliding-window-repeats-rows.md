@@ -1,5 +1,7 @@
 # `produce` repeated the rows of a sliding window under another path
 
+> Superseded by [`produce` finds overlaps in a local index of keys](produce-key-index.md).
+
 - **Found by** a model that read this journal.
 - **Symptom.** After a file with the ids 1 to 4, one with 3 to 5 was sent whole, with exit code 0. So was the second part of two sent files that were concatenated.
 - **Cause.** An input was known only by its path and its first two events, and only the start of a new input was looked up.
