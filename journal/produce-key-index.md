@@ -44,7 +44,3 @@ that a running process has reserved is refused, since that process may never sen
 - **Two machines.** The cluster has no room for every key, so it stores each input's first and last one, and `produce` names the inputs that its index lacks.
 - **A cut last value.** `71` cut from `715` has the bytes of a complete file. `LastColumnProfile` compared it with its column, refused complete files and still missed
   that case. The row is now sent unless the file is being written, and a later run names the line.
-
-## Measurements
-
-MEASUREMENTS
