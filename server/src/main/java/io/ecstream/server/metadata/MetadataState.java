@@ -2,6 +2,7 @@ package io.ecstream.server.metadata;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
+import io.ecstream.server.runtime.ClusterVersion;
 import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.runtime.Histories;
 import io.ecstream.server.runtime.Protobufs;
@@ -30,7 +31,7 @@ import java.util.function.ToLongFunction;
  */
 public final class MetadataState {
   /** The version of the stored proposals and snapshots. */
-  public static final int FORMAT_VERSION = 4;
+  public static final int FORMAT_VERSION = ClusterVersion.V5;
 
   /**
    * The outcome of each command of a proposal; none if it opened a session or was a duplicate.
@@ -171,6 +172,11 @@ public final class MetadataState {
   /** Returns the definition, which is empty until the first session has opened. */
   public ClusterDefinition getDefinition() {
     return definition;
+  }
+
+  /** Returns the committed {@link ClusterVersion}, or 0 before the first session has opened. */
+  public int getClusterVersion() {
+    return definition.getFormatVersion();
   }
 
   /** Stops the node if the cluster was started with another job or a newer stored format. */
