@@ -12,6 +12,7 @@ dependencies:
   - pip
   - protobuf=6.33.5
   - pytest=9.1.1
+  - pytest-xdist=3.8.0
   - pyyaml=6.0.3
   - ruff=0.16.9
   - scikit-learn=1.9.1

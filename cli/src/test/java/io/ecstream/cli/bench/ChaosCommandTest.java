@@ -9,9 +9,11 @@ import io.ecstream.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("process")
 class ChaosCommandTest {
   private static final List<String> FAULTS =
       List.of(
@@ -28,6 +30,7 @@ class ChaosCommandTest {
   @TempDir Path directory;
 
   @Test
+  @Tag("timed")
   @ExpectedFailure(
       value = "new JVMs compile on the cores of the other nodes",
       isDeterministic = false)

@@ -10,43 +10,39 @@ import io.ecstream.client.Producer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
-import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 
 /** The test destroys data, so it shares its cluster with no other. */
-class ExportLostEventsTest extends KafkaTestBase {
-  @Nested
-  class LostEvents extends KafkaFixture {
-    @Test
-    void anExportNamesSkippedEventsAndContinuesAfterThem() throws Exception {
-      Path clusterDirectory =
-          Objects.requireNonNull(cluster.getCluster().getConfigFile().getParent());
-      sendToCluster(0);
-      runSuccessfully(listExportArguments("--count=1"));
-      consumeResults("default");
-      LostInput.loseEvents(cluster, "producer", List.of(createEvent(1), createEvent(2)));
-      runForFailure("cluster", "start", clusterDirectory);
-      assertThat(runForFailure(listExportArguments("--count=3"))).contains("DATA_LOSS", "is lost");
+class ExportLostEventsTest extends KafkaFixture {
+  @Test
+  void anExportNamesSkippedEventsAndContinuesAfterThem() throws Exception {
+    Path clusterDirectory =
+        Objects.requireNonNull(cluster.getCluster().getConfigFile().getParent());
+    sendToCluster(0);
+    runSuccessfully(listExportArguments("--count=1"));
+    consumeResults("default");
+    LostInput.loseEvents(cluster, "producer", List.of(createEvent(1), createEvent(2)));
+    runForFailure("cluster", "start", clusterDirectory);
+    assertThat(runForFailure(listExportArguments("--count=3"))).contains("DATA_LOSS", "is lost");
 
-      runSuccessfully("cluster", "skip-lost", clusterDirectory);
+    runSuccessfully("cluster", "skip-lost", clusterDirectory);
 
-      sendToCluster(3);
-      assertThat(runSuccessfully(listExportArguments("--count=4")).errors())
-          .contains("offsets 1-2 are skipped");
-      sendToCluster(4);
-      assertThat(runSuccessfully(listExportArguments("--count=5")).errors())
-          .doesNotContain("are skipped");
-      assertThat(readEventIds()).containsExactly(0L, 3L, 4L);
+    sendToCluster(3);
+    assertThat(runSuccessfully(listExportArguments("--count=4")).errors())
+        .contains("offsets 1-2 are skipped");
+    sendToCluster(4);
+    assertThat(runSuccessfully(listExportArguments("--count=5")).errors())
+        .doesNotContain("are skipped");
+    assertThat(readEventIds()).containsExactly(0L, 3L, 4L);
+  }
+
+  private void sendToCluster(long eventId) throws Exception {
+    try (Producer client = cluster.openProducer("producer")) {
+      client.send(createEvent(eventId)).get();
     }
+  }
 
-    private void sendToCluster(long eventId) throws Exception {
-      try (Producer client = cluster.openProducer("producer")) {
-        client.send(createEvent(eventId)).get();
-      }
-    }
-
-    private static Event createEvent(long eventId) {
-      return Event.createUnlabelled("stream-0", eventId, 0, 0);
-    }
+  private static Event createEvent(long eventId) {
+    return Event.createUnlabelled("stream-0", eventId, 0, 0);
   }
 }

@@ -45,17 +45,25 @@ import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
-/** The servers that {@link KafkaTestBase} starts, and the topics of one test. */
+/** A real broker and a real cluster for one test class, and the topics of one test. */
+@Tag("process")
+@Timeout(600)
 @SuppressWarnings("NullAway.Init") // startServers sets the static fields.
 abstract class KafkaFixture {
   static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   static Path directory;
   static KafkaBroker broker;
-  static final SmallCluster cluster = new SmallCluster();
+  @RegisterExtension static final SmallCluster cluster = new SmallCluster();
   static Admin admin;
   static KafkaProducer<String, String> producer;
 
@@ -64,7 +72,8 @@ abstract class KafkaFixture {
   String outputTopic;
   long firstOffset;
 
-  static void startServers(Path serverDirectory) throws Exception {
+  @BeforeAll
+  static void startServers(@TempDir Path serverDirectory) throws Exception {
     directory = serverDirectory;
     System.setProperty("org.slf4j.simpleLogger.log.org.apache.kafka", "error");
     broker = KafkaBroker.start(directory);
@@ -72,6 +81,7 @@ abstract class KafkaFixture {
     producer = createProducer(Map.of("bootstrap.servers", broker.address()));
   }
 
+  @AfterAll
   static void stopServers() {
     try (var _ = broker;
         var _ = admin) {

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Transactions that the broker fails with an error code for which Kafka's client has no type. */
-abstract class FailedTransactionCases extends KafkaFixture {
+class FailedTransactionTest extends KafkaFixture {
   /** Exceeds the broker's offset.metadata.max.bytes. */
   private static final String OVERSIZED_METADATA = "x".repeat(5000);
 

@@ -24,7 +24,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
 
 /** Joins that start with the state of an earlier run. */
-abstract class JoinStateCases extends JoinFixture {
+class JoinStateTest extends JoinFixture {
   private static final Map<String, String> PROMPT_COMPACTION =
       Map.of("segment.ms", "100", "delete.retention.ms", "0", "min.cleanable.dirty.ratio", "0.0");
 
@@ -91,7 +91,7 @@ abstract class JoinStateCases extends JoinFixture {
    */
   @Test
   void continuesWithTheStateOfRelease030() throws Exception {
-    try (InputStream resource = JoinStateCases.class.getResourceAsStream("join-state-0.3.0.json");
+    try (InputStream resource = JoinStateTest.class.getResourceAsStream("join-state-0.3.0.json");
         var byteProducer =
             new KafkaProducer<>(
                 Map.<String, Object>of("bootstrap.servers", broker.address()),
@@ -127,7 +127,7 @@ abstract class JoinStateCases extends JoinFixture {
     }
   }
 
-  /** {@link FormerLeaderCases} shows that only this write gives a current end offset. */
+  /** {@link FormerLeaderTest} shows that only this write gives a current end offset. */
   @Test
   void writesATombstoneBeforeItRestoresAStore() throws Exception {
     sendScoredEvent(0, "kiel", 1, 0.5);

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The steps of docs/reference/kafka-recovery.md that move the Kafka path to a new cluster. */
-abstract class MoveCases extends KafkaFixture {
+class MoveTest extends KafkaFixture {
   private static final String FOREIGN_OPTION = "--unmarked-results=foreign";
   private static final String SUBSCRIPTION_OPTION = "--subscription=moved";
 

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 /** The path of a late label: import, export, join, and import of the labelled events. */
 @SuppressWarnings("FutureReturnValueIgnored") // A lost record fails the assertions.
-abstract class JoinCases extends KafkaFixture {
+class JoinTest extends KafkaFixture {
   private static final int EVENT_COUNT = 20_000;
   private static final String LOSS_MESSAGE = "topic 'labels', partition 0: Kafka deleted offsets";
 

@@ -31,7 +31,7 @@ import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 
 /** Exports that share the shards of one subscription, and the positions that they store. */
-abstract class ExportSharingCases extends KafkaFixture {
+class ExportSharingTest extends KafkaFixture {
   private static final int STREAM_COUNT = 40;
 
   private long eventCount;

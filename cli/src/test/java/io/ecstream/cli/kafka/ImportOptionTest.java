@@ -19,7 +19,7 @@ import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 
 /** Where an import starts, and where its invalid records go. */
-abstract class ImportOptionCases extends KafkaFixture {
+class ImportOptionTest extends KafkaFixture {
   @Test
   void readsTheFirstKafkaSettingAfterAByteOrderMark() throws Exception {
     Path properties =

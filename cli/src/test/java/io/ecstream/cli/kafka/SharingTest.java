@@ -7,7 +7,7 @@ import static org.awaitility.Awaitility.await;
 import org.junit.jupiter.api.Test;
 
 /** Several processes of one import and of one export. */
-abstract class SharingCases extends KafkaFixture {
+class SharingTest extends KafkaFixture {
   @Test
   void transfersEachRecordOnceWhileProcessesPauseResumeAndDie() throws Exception {
     EventLoad load = new EventLoad(this);

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Exports, and their position in Kafka. */
 @SuppressWarnings("FutureReturnValueIgnored") // A lost record fails the assertions.
-abstract class ExportCases extends KafkaFixture {
+class ExportTest extends KafkaFixture {
   private static final int KILL_COUNT = 4;
 
   @Test

@@ -35,7 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Kafka replaces a leader that cannot reach the controller, but still answers clients. */
-abstract class FormerLeaderCases extends KafkaFixture {
+class FormerLeaderTest extends KafkaFixture {
   /** Runs without the command's discovery of isolated brokers, which would restart the export. */
   @Test
   void refusesThePositionOfAFormerLeader(@TempDir Path brokerDirectory) throws Exception {

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * Commands that may not read their output topic, and so cannot recover a commit without its marker.
  */
-abstract class ReadPermissionCases extends KafkaFixture {
+class ReadPermissionTest extends KafkaFixture {
   @Test
   void beginsNoTransactionWhileAMarkerIsMissing(@TempDir Path brokerDirectory) throws Exception {
     try (var ownBroker = startAuthorizingBroker(brokerDirectory);

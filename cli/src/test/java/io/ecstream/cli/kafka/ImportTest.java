@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.xerial.snappy.OSInfo;
 
 /** Imports of a topic that has lost no record. */
-abstract class ImportCases extends KafkaFixture {
+class ImportTest extends KafkaFixture {
   @Test
   void namesAnInvalidRecordAndSkipsItOnlyOnRequest() throws Exception {
     sendEvent(1, 10);

@@ -19,7 +19,7 @@ import org.apache.kafka.common.header.Headers;
 import org.junit.jupiter.api.Test;
 
 /** Which subscription an export reads, and which position it continues. */
-abstract class ExportOwnerCases extends KafkaFixture {
+class ExportOwnerTest extends KafkaFixture {
   @Test
   void leavesTheDefaultSubscriptionAloneAfterItsOwnWasDeleted() throws Exception {
     recreateDefaultSubscription();

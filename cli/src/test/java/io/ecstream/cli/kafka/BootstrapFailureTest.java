@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A broker in a connector's bootstrap.servers stops, while another one has all partitions. */
-abstract class BootstrapFailureCases extends KafkaFixture {
+class BootstrapFailureTest extends KafkaFixture {
   @Test
   void createsClientsAfterTheBootstrapServerHasStopped(@TempDir Path brokerDirectory)
       throws Exception {

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Connectors that write nothing for longer than the brokers' transactional.id.expiration.ms. */
-abstract class ExpiredTransactionalIdCases extends JoinFixture {
+class ExpiredTransactionalIdTest extends JoinFixture {
   private static final String DEAD_LETTER_TOPIC = "invalid";
 
   @Test

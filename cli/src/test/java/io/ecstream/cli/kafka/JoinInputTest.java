@@ -19,7 +19,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 
 /** Joins of inputs that are unordered, incomplete or oversized. */
-abstract class JoinInputCases extends JoinFixture {
+class JoinInputTest extends JoinFixture {
   /** The tasks read the backlog of each partition at unrelated speeds. */
   @Test
   void attachesNothingOfAnotherEventInABacklog() throws Exception {

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Records with a text column. */
-abstract class CategoryCases extends JoinFixture {
+class CategoryTest extends JoinFixture {
   @BeforeEach
   void addCategories() throws IOException {
     updateJob(
