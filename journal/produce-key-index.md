@@ -30,7 +30,7 @@ that a running process has reserved is refused, since that process may never sen
 **A known file with inserted or removed rows** was skipped by count, which loses or repeats rows. The cursor now has a hash of the ids alone. If that differs,
 `--skip-committed` starts a new producer id and skips by key.
 
-**The lock** is held per batch of 131,072 rows, not per file, so parallel runs parse at the same time. A refused run releases its keys under the same lock, or two runs could refuse each other.
+**The lock** is held per batch of up to 524,288 rows, not per file, so parallel runs parse at the same time. A refused run releases its keys under the same lock, or two runs could refuse each other.
 
 ## Kept and dropped
 

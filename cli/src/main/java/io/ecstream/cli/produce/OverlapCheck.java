@@ -34,7 +34,8 @@ final class OverlapCheck implements KeyCheck {
   }
 
   /** The rows that are checked under one acquisition of the lock, unless a pipe delivers fewer. */
-  private static final int BATCH_ROW_COUNT = 1 << 17;
+  private static final int BATCH_ROW_COUNT =
+      Math.clamp(Runtime.getRuntime().maxMemory() >> 10, 1, 1 << 19);
 
   private static final int SKIP_PAGE_ROW_COUNT = 1 << 20;
 
