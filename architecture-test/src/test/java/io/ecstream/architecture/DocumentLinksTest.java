@@ -18,7 +18,7 @@ class DocumentLinksTest {
   private static final Path ROOT = Path.of("..").toAbsolutePath().normalize();
 
   static List<Path> listPages() throws IOException {
-    try (Stream<Path> files = Files.list(ROOT.resolve("docs"))) {
+    try (Stream<Path> files = Files.walk(ROOT.resolve("docs"))) {
       return Stream.concat(Stream.of("README.md", "CHANGELOG.md").map(ROOT::resolve), files)
           .filter(file -> file.toString().endsWith(".md"))
           .toList();
