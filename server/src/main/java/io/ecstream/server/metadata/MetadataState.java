@@ -400,17 +400,22 @@ public final class MetadataState {
     return new RunCommit(this, command, limits).orderRanges();
   }
 
+  private BiPredicate<String, String> selectCopyRule(MetadataLimits limits) {
+    if (getClusterVersion() >= ClusterVersion.V5) {
+      return members::areSeparateResultCopies;
+    }
+    return limits.getCountsCopiesByHost()
+        ? members::areSinksOrSeparateResultCopies
+        : (_, _) -> true;
+  }
+
   private Outcome recordSinkProgress(
       String sinkId, ReportSinkProgress report, MetadataLimits limits) {
     if (members.isWithdrawn(sinkId) && sinkPairs.findPairOf(sinkId) == null) {
       return Outcome.APPLIED;
     }
     sessions.recordSyncedOffset(sinkId, report);
-    if (areResultsSafe(
-        report.getCheckpoint().getNextOffset(),
-        limits.getCountsCopiesByHost()
-            ? members::areSinksOrSeparateResultCopies
-            : (_, _) -> true)) {
+    if (areResultsSafe(report.getCheckpoint().getNextOffset(), selectCopyRule(limits))) {
       modelHistory.recordCheckpoint(order.getCheckpoint(), report.getCheckpoint(), limits);
       order.advanceCheckpoint(report.getCheckpoint());
       subscriptions.expireLaggingSubscriptions(order.getCheckpoint().getNextOffset());

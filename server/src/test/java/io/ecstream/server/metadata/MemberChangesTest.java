@@ -28,6 +28,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each node is on the host that the last character of its id names. */
 class MemberChangesTest {
@@ -180,6 +182,18 @@ class MemberChangesTest {
 
     assertThat(reportSyncedEvent("source-a")).isFalse();
     assertThat(reportSyncedEvent("sink-a")).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, true", "5, false"})
+  void countsTwoSinksOfOneHostAsSeparateOnlyBeforeVersion5(int version, boolean isReleased) {
+    List<Member> members = createMembers("source-a", "source-b", "sink-a", "sink-2a");
+    members.forEach(member -> tryOpenSession(member.getId(), members, version));
+    commitEvent();
+
+    reportSyncedEvent("sink-a");
+    assertThat(reportSyncedEvent("sink-2a")).isEqualTo(isReleased);
+    assertThat(reportSyncedEvent("source-b")).isTrue();
   }
 
   @Test
