@@ -44,3 +44,24 @@ that a running process has reserved is refused, since that process may never sen
 - **Two machines.** The cluster has no room for every key, so it stores each input's first and last one, and `produce` names the inputs that its index lacks.
 - **A cut last value.** `71` cut from `715` has the bytes of a complete file. `LastColumnProfile` compared it with its column, refused complete files and still missed
   that case. The row is now sent unless the file is being written, and a later run names the line.
+
+## Measurements
+
+The 336,776 flights, with `produce` and a 2+1 cluster on the same 3 cores of a busy machine, alternately. The new build also has the new check for rows of totals.
+
+| Version | Wall seconds | User CPU seconds |
+| --- | --- | --- |
+| 0.4.0, file | 5.9, 6.9, 6.2 | 8.9, 9.7, 9.3 |
+| First version, which parsed the file twice | 8.5, 7.7, 10.8 | 12.8, 12.4, 13.8 |
+| With one parse, and buffers instead of memory segments | 7.4, 6.5, 6.6 | 10.1, 10.1, 10.7 |
+| With batches of 524,288 rows instead of 131,072 (no measurable gain) | 7.6, 7.6, 6.9 | 10.7, 10.5, 9.8 |
+| 0.4.0, pipe | 5.1 | 7.2 |
+| Pipe with the index | 7.9 | 10.4 |
+
+So a file is still about a sixth slower, and a pipe by half. In a profile with two parses, the index had a fifth of the samples, mostly lookups in the runs.
+A pipe also locks and syncs once per request of 500 events; checking all requests that have arrived together is untried.
+
+With a heap of 256 MiB, the index alone took 6 inputs of 10 million keys, at 2.8, 4.2, 4.3, 4.2, 4.9, 4.7 CPU seconds per million. It held the lock for up to 7 s. 100 million keys are not measured.
+
+`IndexHistoryTest` runs 40 seeded histories against a model of the cluster. One history on real processes had 7 overlapping inputs as files and pipes,
+3 parallel runs, 11 kills and a restore: its 27,455 keys each had one result, and `replay --skip-committed` agreed.
