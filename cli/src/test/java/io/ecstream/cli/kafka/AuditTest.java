@@ -39,7 +39,16 @@ class AuditTest extends KafkaFixture {
     sendEvent(2, 99); // The import has not committed it.
     runSuccessfully(listArguments("export", outputTopic, "--unlabelled-only", "--count=40"));
     Path results = directory.resolve("results.csv");
-    runSuccessfully("consume", config, "--output", results, "--count=40");
+    for (String count : List.of("--count=15", "--count=40")) {
+      runSuccessfully("consume", config, "--output-directory", directory.resolve("results"), count);
+    }
+    String concatenation = "awk 'NR == 1 || FNR > 1' $(ls -v results/*.csv) > results.csv";
+    assertThat(
+            new ProcessBuilder("sh", "-c", concatenation)
+                .directory(directory.toFile())
+                .start()
+                .waitFor())
+        .isZero();
 
     Path audit = directory.resolve("audit");
     assertThat(
