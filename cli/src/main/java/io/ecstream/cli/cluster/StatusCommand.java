@@ -32,7 +32,7 @@ import picocli.CommandLine.Spec;
     name = "status",
     description = {
       "Show each node's state: running, unhealthy, unreachable, paused, stopped or removed, and whether a source or sink is joining, active or leaving.",
-      "Also show the model's version, job epoch and last change, and whether it is frozen."
+      "Also show the model's version, job epoch and last change, and whether it is frozen; and the cluster version, with the versions that the nodes support."
     })
 final class StatusCommand implements Callable<Integer> {
   private static final String ROW_FORMAT = "%-15s %-11s %5s %-12s %8s  %-22s %-22s %-11s %s%n";
@@ -60,12 +60,16 @@ final class StatusCommand implements Callable<Integer> {
     List<JsonNode> sinkStatuses = fetchSinkStatuses(cluster.getConfig(), statuses);
     ObjectNode model = ModelStatus.findModel(sinkStatuses);
     MemberStatus members = new MemberStatus(sinkStatuses);
+    VersionStatus versions = new VersionStatus(sinkStatuses);
     if (printsJson) {
       output.println(
-          createDocument(statuses, members).<ObjectNode>set("model", model).toPrettyString());
+          createDocument(statuses, members, versions)
+              .<ObjectNode>set("model", model)
+              .toPrettyString());
     } else {
       printTable(statuses, members, output);
       printCounts(statuses, output);
+      versions.printVersions(output);
       output.printf("%n%s%n", ModelStatus.formatModel(model));
     }
     listWarnings(cluster.getConfig(), members)
@@ -120,8 +124,10 @@ final class StatusCommand implements Callable<Integer> {
     }
   }
 
-  private static ObjectNode createDocument(List<NodeStatus> statuses, MemberStatus members) {
-    ObjectNode root = JsonNodeFactory.instance.objectNode();
+  private static ObjectNode createDocument(
+      List<NodeStatus> statuses, MemberStatus members, VersionStatus versions) {
+    ObjectNode root =
+        JsonNodeFactory.instance.objectNode().put("cluster_version", versions.findClusterVersion());
     ArrayNode nodes = root.putArray("nodes");
     for (NodeStatus status : statuses) {
       NodeConfig node = status.node();
@@ -137,7 +143,8 @@ final class StatusCommand implements Callable<Integer> {
           .put("group", node.group())
           .put("zone", node.getZoneOrHost())
           .put("state", EnumNames.format(status.state()))
-          .put("membership", members.findMembership(node));
+          .put("membership", members.findMembership(node))
+          .set("supported_versions", versions.findSupportedVersions(node.id()));
     }
     return root;
   }

@@ -150,6 +150,7 @@ final class StatusServer implements AutoCloseable {
     return new ClusterStatus(
         "test",
         "sink-0",
+        5,
         uptimeMs,
         current.isHealthy,
         current.hasLostResults,
@@ -201,6 +202,7 @@ final class StatusServer implements AutoCloseable {
         "localhost:" + (8000 + current.nodeIds.indexOf(id)),
         current.failedIds.contains(id) ? "down" : "up",
         null,
-        current.slowIds.contains(id) ? 300 : 0);
+        current.slowIds.contains(id) ? 300 : 0,
+        null);
   }
 }

@@ -12,6 +12,8 @@ import io.ecstream.protocol.v1.DeleteSubscriptionRequest;
 import io.ecstream.protocol.v1.DescribeProducerRequest;
 import io.ecstream.protocol.v1.ExportModelRequest;
 import io.ecstream.protocol.v1.ExportModelResponse;
+import io.ecstream.protocol.v1.FinalizeUpgradeRequest;
+import io.ecstream.protocol.v1.FinalizeUpgradeResponse;
 import io.ecstream.protocol.v1.FreezeModelRequest;
 import io.ecstream.protocol.v1.GetJobRequest;
 import io.ecstream.protocol.v1.ImportModelRequest;
@@ -44,7 +46,9 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class AdminClient implements AutoCloseable {
   private static final int MAX_CONCURRENT_DELETIONS = 64;
-  private static final long SKIP_HEDGE_DELAY_MILLIS = 5_000;
+
+  /** For a call that waits for all nodes, and that a concurrent attempt would interrupt. */
+  private static final long CLUSTER_WIDE_HEDGE_DELAY_MILLIS = 5_000;
 
   private final NodeChannels channels;
   private final UnaryCaller caller;
@@ -91,10 +95,22 @@ public final class AdminClient implements AutoCloseable {
   public SkipLostEventsResponse skipLostEvents(SkipLostEventsRequest request)
       throws InterruptedException {
     // A concurrent attempt at another sink could be refused while the first one is applied.
-    return new UnaryCaller(channels, timeout, 0, SKIP_HEDGE_DELAY_MILLIS)
+    return new UnaryCaller(channels, timeout, 0, CLUSTER_WIDE_HEDGE_DELAY_MILLIS)
         .callMethod(
             AdminGrpc.getSkipLostEventsMethod(),
             request.toBuilder().setToken(UnaryCaller.createToken()).build());
+  }
+
+  /**
+   * Commits the highest cluster version that a node supports. This cannot be undone.
+   *
+   * @throws ClientException if a controller, source or sink does not answer or lacks that version,
+   *     or if more than r processors of a group lack it
+   */
+  public FinalizeUpgradeResponse finalizeUpgrade() throws InterruptedException {
+    return new UnaryCaller(channels, timeout, 0, CLUSTER_WIDE_HEDGE_DELAY_MILLIS)
+        .callMethod(
+            AdminGrpc.getFinalizeUpgradeMethod(), FinalizeUpgradeRequest.getDefaultInstance());
   }
 
   public ListSubscriptionsResponse listSubscriptions() throws InterruptedException {

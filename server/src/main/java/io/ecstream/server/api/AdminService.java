@@ -10,6 +10,8 @@ import io.ecstream.protocol.v1.DeleteSubscriptionRequest;
 import io.ecstream.protocol.v1.DescribeProducerRequest;
 import io.ecstream.protocol.v1.ExportModelRequest;
 import io.ecstream.protocol.v1.ExportModelResponse;
+import io.ecstream.protocol.v1.FinalizeUpgradeRequest;
+import io.ecstream.protocol.v1.FinalizeUpgradeResponse;
 import io.ecstream.protocol.v1.FreezeModelRequest;
 import io.ecstream.protocol.v1.GetJobRequest;
 import io.ecstream.protocol.v1.ImportModelRequest;
@@ -31,6 +33,7 @@ import io.ecstream.server.admin.ChangeRequests;
 import io.ecstream.server.admin.HistoryRequests;
 import io.ecstream.server.admin.MemberRequests;
 import io.ecstream.server.admin.SkipRequests;
+import io.ecstream.server.admin.UpgradeRequests;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.sink.SinkRequests;
 import io.ecstream.server.sink.SinkRole;
@@ -44,6 +47,7 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
   private final ChangeRequests changes;
   private final MemberRequests members;
   private final SkipRequests skips;
+  private final UpgradeRequests upgrades;
 
   public AdminService(Environment environment, SinkRole sink) {
     this.environment = environment;
@@ -52,6 +56,7 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
     changes = sink.getChangeRequests();
     members = sink.getMemberRequests();
     skips = sink.getSkipRequests();
+    upgrades = sink.getUpgradeRequests();
   }
 
   @Override
@@ -150,5 +155,11 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
       SkipLostEventsRequest request, StreamObserver<SkipLostEventsResponse> observer) {
     GrpcResponder.forwardCall(
         environment, observer, responder -> skips.skipLostEvents(request, responder));
+  }
+
+  @Override
+  public void finalizeUpgrade(
+      FinalizeUpgradeRequest request, StreamObserver<FinalizeUpgradeResponse> observer) {
+    GrpcResponder.forwardCall(environment, observer, upgrades::finalizeUpgrade);
   }
 }

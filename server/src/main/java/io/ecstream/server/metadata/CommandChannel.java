@@ -63,6 +63,7 @@ final class CommandChannel {
   private final List<Member> fileMembers;
   private final MetadataLimits limits;
   private final long token;
+  private final VersionReporter versionReporter;
   private final Deque<PendingCommand> queue = new ArrayDeque<>();
   private final Interval retryInterval = Interval.ofNanos(PROPOSAL_RETRY_INTERVAL_NANOS);
 
@@ -84,6 +85,8 @@ final class CommandChannel {
     limits = LimitSets.createCurrent(config.settings().maxBacklogBytes());
 
     token = environment.getRandom().nextLong() | 1;
+    versionReporter =
+        new VersionReporter(environment.getNodeId(), report -> sendProposal(report, controllerIds));
     fileMembers = Members.listMembers(config);
     definition =
         ClusterDefinition.newBuilder()
@@ -145,6 +148,7 @@ final class CommandChannel {
       return;
     }
     incarnation = session.getIncarnation();
+    versionReporter.poll(state, nowNanos);
     if (session.getNextSequence() > inFlightSequence) {
       // A snapshot has skipped over the proposal, if one is still in flight.
       takeInFlightCommands().forEach(pending -> pending.completion().accept(Outcome.UNKNOWN));

@@ -1,10 +1,12 @@
 package io.ecstream.server.metadata;
 
 import io.ecstream.config.NodeConfig;
+import io.ecstream.server.runtime.ClusterVersion;
 import io.ecstream.server.runtime.Network;
 import io.ecstream.server.wire.HistoryPosition;
 import io.ecstream.server.wire.NodeMessage;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -58,5 +60,15 @@ record HistoryNetwork(Network network, MetadataReplica replica, int maxSkipCount
   @Override
   public void setAcceptsAnyPeer(boolean acceptsAnyPeer) {
     network.setAcceptsAnyPeer(acceptsAnyPeer);
+  }
+
+  @Override
+  public void raiseClusterVersion(int version) {
+    network.raiseClusterVersion(version);
+  }
+
+  @Override
+  public Optional<ClusterVersion.Range> findSupportedVersions(String nodeId) {
+    return network.findSupportedVersions(nodeId);
   }
 }

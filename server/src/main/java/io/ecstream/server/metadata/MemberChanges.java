@@ -68,7 +68,7 @@ final class MemberChanges {
 
   Outcome changeMembers(ChangeMembersRequest request) {
     List<Member> addedMembers =
-        request.getAddedMembersList().stream()
+        MemberTable.readMembers(request.getAddedMembersList(), state.getClusterVersion()).stream()
             .filter(member -> members.findMember(member.getId()) == null)
             .toList();
     Optional<String> error =

@@ -2,6 +2,7 @@ package io.ecstream.server.metadata;
 
 import io.ecstream.config.Members;
 import io.ecstream.protocol.v1.Member;
+import io.ecstream.server.runtime.ClusterVersion;
 import io.ecstream.server.runtime.Witnesses;
 import io.ecstream.server.wire.Membership;
 import io.ecstream.server.wire.MetadataSnapshot;
@@ -20,7 +21,23 @@ public final class MemberTable {
   private Membership membership;
 
   MemberTable(MetadataSnapshot snapshot) {
-    membership = snapshot.getMembership();
+    Membership.Builder builder = snapshot.getMembership().toBuilder();
+    int clusterVersion = snapshot.getDefinition().getFormatVersion();
+    membership =
+        builder
+            .clearMembers()
+            .addAllMembers(readMembers(snapshot.getMembership().getMembersList(), clusterVersion))
+            .build();
+  }
+
+  /**
+   * Removes the zones before version 5. Release 0.4.0 stored those of a newer client's request as
+   * unknown fields, and ignored them.
+   */
+  static List<Member> readMembers(List<Member> stored, int clusterVersion) {
+    return clusterVersion >= ClusterVersion.V5
+        ? stored
+        : stored.stream().map(member -> member.toBuilder().clearZone().build()).toList();
   }
 
   void writeSnapshot(MetadataSnapshot.Builder snapshot) {

@@ -252,7 +252,9 @@ public final class MetadataReplica {
     }
   }
 
+  /** Call after each change of the state, before any other component reads it. */
   private void publishPosition() {
+    environment.getNetwork().raiseClusterVersion(state.getClusterVersion());
     segmentPosition =
         HistoryPosition.newBuilder()
             .setEntryCount(state.getAppliedCount())

@@ -30,8 +30,8 @@ import java.util.function.ToLongFunction;
  * and sinks each run a copy.
  */
 public final class MetadataState {
-  /** The version of the stored proposals and snapshots. */
-  public static final int FORMAT_VERSION = ClusterVersion.V5;
+  /** The latest version of the stored proposals and snapshots. */
+  public static final int FORMAT_VERSION = ClusterVersion.SUPPORTED.max();
 
   /**
    * The outcome of each command of a proposal; none if it opened a session or was a duplicate.
@@ -57,7 +57,11 @@ public final class MetadataState {
   private final ModelHistory modelHistory;
   private final Lineage lineage;
   private final SkipTable skips;
+  private final VersionTable versions;
+
+  /** Its format_version is that of the first session; see {@link #getDefinition}. */
   private ClusterDefinition definition;
+
   private long appliedCount;
   private long historyHash;
 
@@ -79,12 +83,15 @@ public final class MetadataState {
     modelHistory = new ModelHistory(snapshot, jobs);
     lineage = new Lineage(snapshot);
     skips = new SkipTable(snapshot);
+    versions = new VersionTable(snapshot, members);
     definition = snapshot.getDefinition();
     appliedCount = snapshot.getAppliedCount();
     historyHash = snapshot.getHistoryHash();
   }
 
+  /** Stops the node if {@code snapshot} has a cluster version that this build lacks. */
   public static MetadataState fromSnapshot(MetadataSnapshot snapshot) {
+    ClusterVersion.requireSupported(snapshot.getDefinition().getFormatVersion(), "the log");
     return new MetadataState(snapshot);
   }
 
@@ -106,6 +113,7 @@ public final class MetadataState {
     modelHistory.writeSnapshot(snapshot);
     lineage.writeSnapshot(snapshot);
     skips.writeSnapshot(snapshot);
+    versions.writeSnapshot(snapshot);
     return snapshot.build();
   }
 
@@ -171,21 +179,20 @@ public final class MetadataState {
 
   /** Returns the definition, which is empty until the first session has opened. */
   public ClusterDefinition getDefinition() {
-    return definition;
+    return definition.toBuilder().setFormatVersion(getClusterVersion()).build();
   }
 
   /** Returns the committed {@link ClusterVersion}, or 0 before the first session has opened. */
   public int getClusterVersion() {
-    return definition.getFormatVersion();
+    return versions.getVersion();
   }
 
-  /** Stops the node if the cluster was started with another job or a newer stored format. */
+  public VersionTable getVersions() {
+    return versions;
+  }
+
+  /** Stops the node if the cluster was started with another job. */
   public void verifyDefinition(String jobFingerprint) {
-    if (definition.getFormatVersion() > FORMAT_VERSION) {
-      throw new FatalNodeException(
-          "the cluster's metadata has format version %d, but this release reads up to %d; upgrade it"
-              .formatted(definition.getFormatVersion(), FORMAT_VERSION));
-    }
     if (isDefined() && !definition.getJobFingerprint().equals(jobFingerprint)) {
       throw new FatalNodeException(
           "the configured job (fingerprint %s) is not the job that this cluster recorded at its first start (%s); restore the job in cluster.yaml, then change it with 'ecstream job update'"
@@ -293,6 +300,8 @@ public final class MetadataState {
               .setFirstOffset(order.getNextOffset())
               .setFirstBatch(order.getNextBatch())
               .build());
+    } else if (proposal.hasVersionReport()) {
+      versions.recordReport(nodeId, proposal.getVersionReport());
     }
     CommandList list = proposal.getCommandList();
     List<Outcome> outcomes = proposal.hasCommandList() ? applyCommands(nodeId, list) : List.of();
@@ -301,7 +310,7 @@ public final class MetadataState {
   }
 
   boolean isDefined() {
-    return definition.getFormatVersion() != 0;
+    return getClusterVersion() != 0;
   }
 
   SessionTable getSessions() {
@@ -315,10 +324,13 @@ public final class MetadataState {
   }
 
   private void openSession(String nodeId, OpenSession request) {
-    if (!acceptsSinkCount(request.getDefinition().getSinkIdsCount())) {
+    int maxVersion = request.getDefinition().getFormatVersion();
+    if (!acceptsSinkCount(request.getDefinition().getSinkIdsCount())
+        || !versions.acceptsSession(maxVersion)) {
       return;
     }
     if (!isDefined()) {
+      versions.initializeVersion(maxVersion);
       definition = request.getDefinition();
       for (String name : definition.getSubscriptionsList()) {
         subscriptions.createSubscription(
@@ -332,10 +344,7 @@ public final class MetadataState {
     if (request.getExpectedIncarnation() == getSession(nodeId).getIncarnation()
         && (!members.isNamed() || members.findMember(nodeId) != null)
         && request.getDefinition().getJobFingerprint().equals(definition.getJobFingerprint())) {
-      // Raised so that an earlier release refuses every later snapshot.
-      int version =
-          Math.max(definition.getFormatVersion(), request.getDefinition().getFormatVersion());
-      definition = definition.toBuilder().setFormatVersion(version).build();
+      versions.recordSession(nodeId, maxVersion);
       sinkPairs.initializePairs(request.getDefinition().getSinkIdsList(), order.getNextOffset());
       new MemberChanges(this).recordStart(nodeId, request.getMembersList());
       skips.cancelSurvey();
@@ -388,6 +397,8 @@ public final class MetadataState {
       case MEMBER_REPORT -> new MemberChanges(this).applyReport(nodeId, command.getMemberReport());
       case SKIP_INPUT ->
           skips.applyStep(command.getSkipInput(), order, subscriptions.getRetainedOffset());
+      case OPEN_VERSION_CHECK -> versions.openCheck(command.getOpenVersionCheck());
+      case FINALIZE_VERSION -> versions.finalizeVersion(command.getFinalizeVersion().getVersion());
       case READ_BARRIER -> Outcome.APPLIED;
       case KIND_NOT_SET ->
           throw new FatalNodeException(

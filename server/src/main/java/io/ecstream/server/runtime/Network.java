@@ -3,6 +3,7 @@ package io.ecstream.server.runtime;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.server.wire.NodeMessage;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -34,4 +35,15 @@ public interface Network {
 
   /** While true, this node also accepts the cluster's nodes that are not its accepted peers. */
   default void setAcceptsAnyPeer(boolean acceptsAnyPeer) {}
+
+  /**
+   * Records the applied {@link ClusterVersion}. No later message reaches a node that does not
+   * support it. For the role thread. A network among nodes of one build ignores it.
+   */
+  default void raiseClusterVersion(int version) {}
+
+  /** Returns the cluster versions that {@code nodeId} supports, if it is connected. */
+  default Optional<ClusterVersion.Range> findSupportedVersions(String nodeId) {
+    return isConnected(nodeId) ? Optional.of(ClusterVersion.SUPPORTED) : Optional.empty();
+  }
 }

@@ -195,5 +195,8 @@ public final class Timeouts {
   /** For the answers to a survey. After twice this time, any sink cancels the survey. */
   public static final long SURVEY_TIMEOUT_NANOS = MILLISECONDS.toNanos(3000);
 
+  /** For the reports of all controllers, sources and sinks, before an upgrade is finalized. */
+  public static final long VERSION_CHECK_TIMEOUT_NANOS = MILLISECONDS.toNanos(3000);
+
   private Timeouts() {}
 }

@@ -10,6 +10,7 @@ import io.ecstream.server.admin.ChangeRequests;
 import io.ecstream.server.admin.HistoryRequests;
 import io.ecstream.server.admin.MemberRequests;
 import io.ecstream.server.admin.SkipRequests;
+import io.ecstream.server.admin.UpgradeRequests;
 import io.ecstream.server.holder.InputLoss;
 import io.ecstream.server.holder.NodeServices;
 import io.ecstream.server.membership.ClusterView;
@@ -53,6 +54,7 @@ public final class SinkRole implements Role {
   private final ChangeRequests changeRequests;
   private final MemberRequests memberRequests;
   private final SkipRequests skipRequests;
+  private final UpgradeRequests upgradeRequests;
 
   public SinkRole(Environment nodeEnvironment, ClusterConfig config, NodeStorage storage) {
     services = new NodeServices(nodeEnvironment, config, storage);
@@ -81,6 +83,7 @@ public final class SinkRole implements Role {
         new MemberRequests(
             environment, services.getReplica(), services.getView(), services.getLossDetector());
     skipRequests = new SkipRequests(environment, services.getReplica(), services.getLossDetector());
+    upgradeRequests = new UpgradeRequests(environment, services.getReplica(), services.getView());
     services.getSurveyResponder().addContributor(producer::describeProgress);
     services.getCopyReports().addContributor(this::describeCopies);
     services.getView().addListener(producer::replaceConfig);
@@ -109,6 +112,10 @@ public final class SinkRole implements Role {
 
   public SkipRequests getSkipRequests() {
     return skipRequests;
+  }
+
+  public UpgradeRequests getUpgradeRequests() {
+    return upgradeRequests;
   }
 
   public MetadataState getMetadata() {
@@ -186,6 +193,7 @@ public final class SinkRole implements Role {
       reporter.poll(checkpoint, store, pair.getNumber(), nowNanos);
       skipRequests.poll(nowNanos);
     }
+    upgradeRequests.poll(nowNanos);
     services.poll(
         () -> isHealthy() && pair.checkCurrent(producer.getCheckpoint().getNextBatch(), nowNanos),
         nowNanos);

@@ -1,6 +1,7 @@
 package io.ecstream.server.status;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.ecstream.server.runtime.ClusterVersion;
 import io.ecstream.server.runtime.NodeLiveness;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The cluster as one sink sees it: the immutable content of {@code /status}. A figure without
  * observations is NaN, which is null in JSON.
  *
+ * @param clusterVersion 0 until this sink has the cluster's metadata
  * @param resultCount the offset that this sink and every other pair have reached
  * @param removedIds the sources and sinks that have been removed
  * @param sinkPairs empty until this sink has the cluster's metadata
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public record ClusterStatus(
     String clusterId,
     String sinkId,
+    int clusterVersion,
     long uptimeMs,
     boolean isHealthy,
     boolean hasLostResults,
@@ -79,6 +82,7 @@ public record ClusterStatus(
    * @param state the lowercase name of a {@link NodeLiveness.State}
    * @param membership of a source or sink: {@code joining}, {@code active} or {@code leaving}
    * @param responseMs see {@link ResponseTimes#getMaxMs}
+   * @param supportedVersions null unless the node is connected
    */
   public record Node(
       String id,
@@ -89,7 +93,8 @@ public record ClusterStatus(
       @Nullable String httpAddress,
       String state,
       @Nullable String membership,
-      double responseMs) {}
+      double responseMs,
+      ClusterVersion.@Nullable Range supportedVersions) {}
 
   /**
    * Two sinks with the same results.

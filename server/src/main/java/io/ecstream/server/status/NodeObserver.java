@@ -97,6 +97,7 @@ final class NodeObserver {
         node.httpAddress(),
         EnumNames.format(getState(node.id(), nowNanos)),
         member == null ? null : Members.formatState(member),
-        responseTimes.getMaxMs(node.id(), nowNanos));
+        responseTimes.getMaxMs(node.id(), nowNanos),
+        environment.getNetwork().findSupportedVersions(node.id()).orElse(null));
   }
 }

@@ -245,6 +245,7 @@ public final class ObservedSink implements Role {
     return new ClusterStatus(
         config.clusterId(),
         environment.getNodeId(),
+        state.getClusterVersion(),
         getUptimeMs(nowNanos),
         sink.isHealthy(),
         sink.hasLostResults(),

@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
  * before they verify and make the same checks, so both can report a mismatch.
  */
 final class HandshakeHandler extends ChannelInboundHandlerAdapter {
-  static final int PROTOCOL_VERSION = 4;
+  /** Raising it prevents a rolling upgrade. Messages change with the cluster version instead. */
+  static final int PROTOCOL_VERSION = 5;
+
   static final int MAX_HANDSHAKE_BYTES = 1024;
 
   /** Takes over a connection whose peer belongs to this cluster and is authenticated. */

@@ -4,6 +4,7 @@ import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.protocol.HostResolver;
+import io.ecstream.server.runtime.ClusterVersion;
 import io.ecstream.server.runtime.Network;
 import io.ecstream.server.security.NodeCertificates;
 import io.ecstream.server.wire.NodeMessage;
@@ -36,6 +37,7 @@ public final class NettyNetwork implements Network {
   private final EventLoopGroup group;
   private final Executor roleExecutor;
   private final TransportMetrics metrics;
+  private final VersionGate versionGate;
   private final PipelineBuilder pipelineBuilder;
   private final Acceptor acceptor;
   private final Map<String, DialedPeer> dialedPeers = new ConcurrentHashMap<>();
@@ -61,9 +63,10 @@ public final class NettyNetwork implements Network {
     this.group = group;
     this.roleExecutor = roleExecutor;
     this.metrics = new TransportMetrics(registry);
+    this.versionGate = new VersionGate(roleExecutor, registry);
     this.pipelineBuilder =
         new PipelineBuilder(
-            config, nodeId, certificates, roleExecutor, this::deliverMessage, metrics);
+            config, nodeId, certificates, roleExecutor, this::deliverMessage, metrics, versionGate);
     this.acceptor = new Acceptor(config, localNode.role(), pipelineBuilder);
   }
 
@@ -94,6 +97,18 @@ public final class NettyNetwork implements Network {
   @Override
   public void setAcceptsAnyPeer(boolean acceptsAnyPeer) {
     acceptor.setAcceptsAnyPeer(acceptsAnyPeer);
+  }
+
+  @Override
+  public void raiseClusterVersion(int version) {
+    versionGate.raiseVersion(version);
+  }
+
+  @Override
+  public Optional<ClusterVersion.Range> findSupportedVersions(String nodeId) {
+    return nodeId.equals(localNode.id())
+        ? Optional.of(ClusterVersion.SUPPORTED)
+        : versionGate.findVersions(nodeId);
   }
 
   private void removePeer(String peerId) {
@@ -129,6 +144,7 @@ public final class NettyNetwork implements Network {
     SendQueue queue = peer != null ? peer.selectSendQueue(message) : acceptor.getSendQueue(nodeId);
     boolean isQueued =
         queue != null
+            && !versionGate.isOutdated(nodeId)
             && message.getSerializedSize() <= MAX_MESSAGE_BYTES
             && queue.offerMessage(message);
     if (!isQueued) {

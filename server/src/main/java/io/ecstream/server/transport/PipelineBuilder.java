@@ -57,6 +57,7 @@ final class PipelineBuilder {
 
   private final boolean isProcessor;
   private final ConfigComparison configComparison;
+  private final VersionGate versionGate;
   private final Handshake handshake;
   private final @Nullable Supplier<SslContext> serverTls;
   private final @Nullable Supplier<SslContext> clientTls;
@@ -72,7 +73,9 @@ final class PipelineBuilder {
       @Nullable NodeCertificates certificates,
       Executor roleExecutor,
       BiConsumer<String, NodeMessage> messageHandler,
-      TransportMetrics metrics) {
+      TransportMetrics metrics,
+      VersionGate versionGate) {
+    this.versionGate = versionGate;
     this.isProcessor = config.getNode(nodeId).role() == NodeRole.PROCESSOR;
     this.configComparison = new ConfigComparison(config, nodeId);
     this.handshake =
@@ -128,10 +131,11 @@ final class PipelineBuilder {
       HandshakeHandler.Completion completion) {
     HandshakeHandler handler =
         new HandshakeHandler(
-            localHandshake,
+            versionGate.addVersions(localHandshake),
             identity,
             timeoutMillis,
             peer -> {
+              versionGate.admitPeer(channel, peer);
               configComparison.recordHandshake(peer);
               completion.acceptPeer(peer);
             });

@@ -8,6 +8,7 @@ import io.ecstream.protocol.v1.ChangeMembersRequest;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
 import io.ecstream.protocol.v1.Member;
 import io.ecstream.protocol.v1.ProduceResponse;
+import io.ecstream.server.runtime.ClusterVersion;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.ClusterDefinition;
 import io.ecstream.server.wire.Command;
@@ -237,7 +238,7 @@ class MemberChangesTest {
   @Test
   void refusesAChangeAfterWhichAZoneCouldNotBeLost() {
     openSessions();
-    tryOpenSession("source-a", labelMembers(MEMBERS), 3);
+    tryOpenSession("source-a", labelMembers(MEMBERS), ClusterVersion.V5);
     Membership before = getMembership();
 
     assertRefused(createRequest(createMembers("source-d")), "node source-d has no zone");

@@ -5,6 +5,7 @@ import static io.ecstream.server.transport.SocketFixtures.JOB;
 import static io.ecstream.server.transport.SocketFixtures.createConfig;
 import static io.ecstream.server.transport.SocketFixtures.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.config.ClusterConfig;
@@ -12,6 +13,8 @@ import io.ecstream.config.HostPort;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.certificates.CertificateGenerator;
 import io.ecstream.server.runtime.Checksums;
+import io.ecstream.server.runtime.ClusterVersion;
+import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.wire.Handshake;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -30,6 +33,8 @@ class HandshakeTest {
   private static final Handshake SINK_HANDSHAKE =
       Handshake.newBuilder()
           .setProtocolVersion(HandshakeHandler.PROTOCOL_VERSION)
+          .setMinClusterVersion(ClusterVersion.SUPPORTED.min())
+          .setMaxClusterVersion(ClusterVersion.SUPPORTED.max())
           .setClusterId("test")
           .setSenderId("sink-0")
           .build();
@@ -164,6 +169,58 @@ class HandshakeTest {
       byte[] expectedFrame = encodeMessageFrame(createMessage(1, 10).toByteArray());
       assertThat(newSocket.getInputStream().readNBytes(expectedFrame.length))
           .isEqualTo(expectedFrame);
+    }
+  }
+
+  @Test
+  void aPeerAtALaterClusterVersionStopsTheNodeBeforeItsFirstMessage() throws Exception {
+    int laterVersion = ClusterVersion.SUPPORTED.max() + 1;
+    try (NetworkNode processor = new NetworkNode(plaintextConfig, "processor-0");
+        Socket socket = connectTo(processorNode)) {
+      Handshake handshake =
+          SINK_HANDSHAKE.toBuilder()
+              .setMaxClusterVersion(laterVersion)
+              .setAppliedClusterVersion(laterVersion)
+              .build();
+      socket.getOutputStream().write(encodeHandshake(handshake));
+
+      assertThatThrownBy(processor::receiveMessage)
+          .isInstanceOf(FatalNodeException.class)
+          .hasMessageContaining("node sink-0, the cluster is finalized at cluster version");
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void refusesAPeerWithoutACommonClusterVersion() throws Exception {
+    int laterVersion = ClusterVersion.SUPPORTED.max() + 1;
+    try (NetworkNode processor = new NetworkNode(plaintextConfig, "processor-0");
+        Socket socket = connectTo(processorNode)) {
+      Handshake handshake =
+          SINK_HANDSHAKE.toBuilder()
+              .setMinClusterVersion(laterVersion)
+              .setMaxClusterVersion(laterVersion + 1)
+              .build();
+      socket.getOutputStream().write(encodeHandshake(handshake));
+
+      assertThat(waitForRejection(processor)).contains("only adjacent releases run together");
+    }
+  }
+
+  @Test
+  void aRaisedClusterVersionExcludesAConnectedPeerThatLacksIt() {
+    try (NetworkNode source = new NetworkNode(plaintextConfig, "source-0");
+        NetworkNode processor = new NetworkNode(plaintextConfig, "processor-0")) {
+      source.waitForConnection("processor-0");
+      assertThat(source.network.findSupportedVersions("processor-0"))
+          .contains(ClusterVersion.SUPPORTED);
+
+      source.network.raiseClusterVersion(ClusterVersion.SUPPORTED.max() + 1);
+
+      assertThat(source.network.send("processor-0", createMessage(1, 10))).isFalse();
+      source.waitForDisconnection("processor-0");
+      assertThatThrownBy(processor::receiveMessage).isInstanceOf(FatalNodeException.class);
+      assertThat(source.network.findSupportedVersions("processor-0")).isEmpty();
     }
   }
 
