@@ -52,7 +52,6 @@ final class InputLayout {
   final List<Integer> epochs;
 
   private final CsvHeader header;
-  private final boolean hasIdColumn;
   private final FeatureMapping sentMapping;
   private final FeatureMapping hashedMapping;
 
@@ -62,7 +61,6 @@ final class InputLayout {
     this.header = header;
     sentJob = matches.getLast();
     parsedJob = InputFeatures.mergeFeatures(matches);
-    hasIdColumn = findFieldColumns().eventId() >= 0;
     sentMapping = InputFeatures.mapFeatures(parsedJob, sentJob);
     hashedMapping = InputFeatures.mapFeatures(parsedJob, matches.getFirst());
     epochs = matches.stream().map(job -> Math.toIntExact(job.getFeaturesEpoch())).toList();
@@ -150,7 +148,7 @@ final class InputLayout {
   }
 
   boolean hasIdColumn() {
-    return hasIdColumn;
+    return findFieldColumns().eventId() >= 0;
   }
 
   private EventLayout findFieldColumns() {

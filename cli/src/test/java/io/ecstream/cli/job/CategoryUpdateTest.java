@@ -61,8 +61,58 @@ class CategoryUpdateTest {
                 .asDouble())
         .isPositive();
 
+    verifyByReplay(input, firstUpdate, secondUpdate);
+    runSuccessfully("model", "import", config, exported);
+
+    Files.writeString(
+        input, Files.readString(input).replace("\n301,0,1,5,rain\n", "\n301,0,1,5,clear\n"));
+    assertThat(runForFailure("produce", config, input)).contains("--skip-committed");
+  }
+
+  @Test
+  void separatesTwoSpellingsAfterAnUpdateToExactMatching() throws Exception {
+    String config = cluster.getConfigOption();
+    String firstUpdate =
+        updateJob("loose.yaml", "features: [{name: x}, {name: y}, {name: code, categories: [ab]}]");
+    List<String> codes = List.of("ab", "AB");
+    Path input = writeCodes(600, codes);
+    runSuccessfully("produce", config, input);
+
+    String secondUpdate =
+        updateJob(
+            "exact.yaml",
+            "features: [{name: x}, {name: y}, {name: code, match: exact, categories: [ab, AB]}]");
+    runSuccessfully("produce", config, writeCodes(3000, codes));
+
+    assertThat(cluster.countEvents()).isEqualTo(3000);
+    JsonNode model = MAPPER.readTree(runSuccessfully("model", "export", config).output());
+    assertThat(model.at("/weights/2").asDouble()).isNegative();
+    assertThat(model.at("/weights/3").asDouble()).isPositive();
+    verifyByReplay(input, firstUpdate, secondUpdate);
+  }
+
+  @Test
+  void sendsASpreadsheetExportWhoseNamedStreamIsAFeature() throws Exception {
+    updateJob(
+        "depot.yaml",
+        """
+        columns: {stream: depot, event_id: shipment}
+        features: [{name: x}, {name: y}, {name: depot, match: exact, categories: [kiel]}]
+        """);
+    Path input =
+        Files.writeString(
+            directory.resolve("export.csv"),
+            "Shipments\nshipment;depot;label;x;y\nS-1;kiel;1;0,5;5\nS-2;ulm;0;1,5;5\n");
+
+    assertThat(runSuccessfully("produce", cluster.getConfigOption(), input).errors())
+        .contains("50% of the last 2 values of 'depot' are none of the job's categories");
+    assertThat(cluster.countEvents()).isEqualTo(2);
+  }
+
+  private void verifyByReplay(Path input, String firstUpdate, String secondUpdate)
+      throws IOException {
     Path results = directory.resolve("results.csv");
-    runSuccessfully("consume", config, "--output", results, "--until-end");
+    runSuccessfully("consume", cluster.getConfigOption(), "--output", results, "--until-end");
     Path initialJob =
         Files.writeString(directory.resolve("initial.yaml"), JobFile.format(SmallCluster.JOB));
     runSuccessfully(
@@ -75,11 +125,16 @@ class CategoryUpdateTest {
         input,
         "--results",
         results);
-    runSuccessfully("model", "import", config, exported);
+  }
 
-    Files.writeString(
-        input, Files.readString(input).replace("\n301,0,1,5,rain\n", "\n301,0,1,5,clear\n"));
-    assertThat(runForFailure("produce", config, input)).contains("--skip-committed");
+  /** The label of a row is the index of its code. */
+  private Path writeCodes(int rowCount, List<String> codes) throws IOException {
+    Stream<String> rows =
+        IntStream.range(0, rowCount)
+            .mapToObj(row -> "%d,%d,0,5,%s".formatted(row, row % 2, codes.get(row % 2)));
+    return Files.write(
+        directory.resolve("events.csv"),
+        Stream.concat(Stream.of("event_id,label,x,y,code"), rows).toList());
   }
 
   /** Returns the option with which replay repeats the update. */
