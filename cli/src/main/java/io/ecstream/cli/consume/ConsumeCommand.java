@@ -6,7 +6,6 @@ import io.ecstream.cli.StandardOutput;
 import io.ecstream.cli.consume.SubscriptionClient.Reader;
 import io.ecstream.cli.csv.ResultFormat;
 import io.ecstream.client.ClientConfig;
-import io.ecstream.files.FileSync;
 import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.protocol.v1.Subscription;
 import java.io.IOException;
@@ -132,7 +131,7 @@ public final class ConsumeCommand implements Callable<Integer> {
       try (OutputState state = OutputState.open(OutputPaths.forFile(path), client.getOwner())) {
         Long firstOffset = outputOptions.getFirstOffset();
         if (firstOffset != null) {
-          if (Files.exists(path) && Files.size(path) > getFormat().getHeaderLine().length()) {
+          if (ResultFile.mayHaveRows(path, getFormat())) {
             throw new IllegalArgumentException(
                 "--first-offset starts a new file, but %s has rows; move it away, or omit the option to continue it"
                     .formatted(path));
@@ -148,8 +147,9 @@ public final class ConsumeCommand implements Callable<Integer> {
     }
 
     private void copyToDirectory(Path path) throws IOException, InterruptedException {
-      createDirectory(path.toAbsolutePath());
-      try (OutputState state = OutputState.open(OutputPaths.forDirectory(path), client.getOwner());
+      OutputPaths paths = OutputPaths.forDirectory(path);
+      paths.createDirectory();
+      try (OutputState state = OutputState.open(paths, client.getOwner());
           ResultDirectory directory =
               new ResultDirectory(state, getFormat(), outputOptions.getRotationLimits())) {
         Long firstOffset = outputOptions.getFirstOffset();
@@ -188,16 +188,6 @@ public final class ConsumeCommand implements Callable<Integer> {
       return Math.min(
           subscriptionOptions.getEndOffset(),
           stopsAtEnd ? subscription.getPosition() + subscription.getLag() : Long.MAX_VALUE);
-    }
-
-    /** Creates {@code directory} and its missing ancestors, so that they survive a power loss. */
-    private static void createDirectory(Path directory) throws IOException {
-      Path parent = directory.getParent();
-      if (parent != null && !Files.isDirectory(directory)) {
-        createDirectory(parent);
-        Files.createDirectories(directory);
-        FileSync.syncPath(parent);
-      }
     }
   }
 }

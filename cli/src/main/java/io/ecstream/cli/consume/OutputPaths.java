@@ -1,5 +1,6 @@
 package io.ecstream.cli.consume;
 
+import io.ecstream.files.FileSync;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,9 +40,28 @@ record OutputPaths(Path file, Path stateFile, Path recoveryFile, boolean isInDir
         true);
   }
 
+  /** Returns the value of {@code --output} or {@code --output-directory}. */
+  Path getOutput() {
+    return isInDirectory ? getDirectory() : file;
+  }
+
   /** Returns the directory that holds the files. */
   Path getDirectory() {
     Path parent = stateFile.getParent();
     return parent == null ? Path.of(".") : parent;
+  }
+
+  /** Creates that directory and its missing ancestors, so that they survive a power loss. */
+  void createDirectory() throws IOException {
+    createDirectory(getDirectory().toAbsolutePath());
+  }
+
+  private static void createDirectory(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createDirectory(parent);
+      Files.createDirectories(directory);
+      FileSync.syncPath(parent);
+    }
   }
 }

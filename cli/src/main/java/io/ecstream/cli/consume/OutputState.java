@@ -131,8 +131,7 @@ final class OutputState implements Closeable {
   static void lockOutput(FileChannel channel, OutputPaths paths) throws IOException {
     if (channel.tryLock() == null) {
       throw new IOException(
-          "another process is writing to %s; stop it first"
-              .formatted(paths.isInDirectory() ? paths.getDirectory() : paths.file()));
+          "another process is writing to %s; stop it first".formatted(paths.getOutput()));
     }
   }
 
@@ -148,6 +147,18 @@ final class OutputState implements Closeable {
   /** Throws if the state file was deleted, moved or replaced. */
   void verifyPath() throws IOException {
     identity.verifyPath();
+  }
+
+  /**
+   * Throws if the subscription's last commit, {@code position}, precedes the recorded one. Finished
+   * files then have rows whose offsets the cluster sends again.
+   */
+  synchronized void verifyNotRestored(String subscriptionName, long position) {
+    if (position < committedOffset) {
+      throw new IllegalArgumentException(
+          "%1$s has received the results below offset %2$d, but subscription '%3$s' continues at offset %4$d, as after a restore from a backup. Discard the rows from offset %4$d on that finished files hold, and pass --first-offset %4$d"
+              .formatted(paths.getOutput(), committedOffset, subscriptionName, position));
+    }
   }
 
   /** Returns a subscriber's token that names at least the results in the output. */

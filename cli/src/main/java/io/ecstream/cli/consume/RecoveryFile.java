@@ -30,6 +30,8 @@ final class RecoveryFile {
           "%s, which had no rows; run the command again. %s".formatted(problem, prevention));
     }
     try {
+      // If the whole directory was deleted, the open state file has the only copy of the rows.
+      paths.createDirectory();
       writeRows(state, paths.recoveryFile());
     } catch (IOException e) {
       return new IOException(

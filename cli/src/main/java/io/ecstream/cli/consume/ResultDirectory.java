@@ -55,13 +55,17 @@ final class ResultDirectory implements ResultOutput, Closeable {
     this.hiddenFile = state.paths.file();
     this.format = format;
     this.limits = limits;
-    if (state.hasOtherOwner()) {
-      throw new IllegalArgumentException(
-          "%s has the results of another cluster or subscription, or of a deleted subscription of this name; name another directory with --output-directory"
-              .formatted(state.paths.getDirectory()));
-    }
     boolean hasHiddenFile = Files.exists(hiddenFile);
-    if (hasHiddenFile && !state.hasRows() && Files.size(hiddenFile) > MAX_HEADER_BYTES) {
+    boolean hasHiddenRows = hasHiddenFile && Files.size(hiddenFile) > MAX_HEADER_BYTES;
+    if (state.hasOtherOwner()) {
+      String hiddenRowsNote =
+          ". %s has rows that no finished file has; if their subscription is gone, take them from there"
+              .formatted(hiddenFile);
+      throw new IllegalArgumentException(
+          "%s has the results of another cluster or subscription, or of a deleted subscription of this name; name another directory with --output-directory%s"
+              .formatted(state.paths.getDirectory(), hasHiddenRows ? hiddenRowsNote : ""));
+    }
+    if (hasHiddenRows && !state.hasRows()) {
       throw new IllegalArgumentException(
           "%s has rows that %s does not record, so they may be of another subscription; move the first away, or put its own state file back"
               .formatted(hiddenFile, state.paths.stateFile()));
@@ -107,12 +111,8 @@ final class ResultDirectory implements ResultOutput, Closeable {
     if (state.isNew()) {
       state.clearRows(position);
     }
+    state.verifyNotRestored(current.getName(), position);
     long endOffset = state.getCommittedOffset();
-    if (position < endOffset) {
-      throw new IllegalArgumentException(
-          "%1$s has received the results below offset %2$d, but subscription '%3$s' continues at offset %4$d, as after a restore from a backup. Discard the rows from offset %4$d on that finished files hold, and pass --first-offset %4$d"
-              .formatted(state.paths.getDirectory(), endOffset, current.getName(), position));
-    }
     if (position > endOffset && !state.hasRows()) {
       throw new IllegalArgumentException(
           "%1$s has received the results below offset %2$d, but another reader has advanced subscription '%3$s' to offset %4$d. To continue without the results between them, pass --first-offset %4$d"

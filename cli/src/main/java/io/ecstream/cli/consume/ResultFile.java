@@ -65,6 +65,9 @@ final class ResultFile implements ResultOutput, Closeable {
     if (state.hasRows() && state.isFinished() && !state.isOutputAtPath()) {
       state.clearRows(state.getCommittedOffset());
     }
+    if (!state.hasRows() && !mayHaveRows(path, format)) {
+      state.verifyNotRestored(subscription.getName(), getCommittedOffset(subscription));
+    }
     if (!Files.exists(path)) {
       if (state.hasRows()) {
         throw RecoveryFile.saveRecentRows(state);
@@ -80,6 +83,11 @@ final class ResultFile implements ResultOutput, Closeable {
       file.close();
       throw e;
     }
+  }
+
+  /** Returns whether {@code path} exists and is longer than the header of {@code format}. */
+  static boolean mayHaveRows(Path path, ResultFormat format) throws IOException {
+    return Files.exists(path) && Files.size(path) > format.getHeaderLine().length();
   }
 
   /** Returns the offset that a file must reach. The skipped offsets after it have no row. */

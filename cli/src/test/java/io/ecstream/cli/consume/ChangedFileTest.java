@@ -127,6 +127,22 @@ class ChangedFileTest {
     assertThat(paths.recoveryFile()).doesNotExist();
   }
 
+  /** The moved file has the offsets 1 and 2, which the restored cluster sends again. */
+  @ParameterizedTest
+  @EnumSource(names = {"MOVE", "MOVE_AND_CREATE", "DELETE"})
+  void startsNoNewFileBelowTheEndOfAFinishedOne(Change change) throws IOException {
+    finishThreeRows();
+    applyChange(change);
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> runWriter(1, _ -> {}))
+          .hasMessageContainingAll("restore from a backup", "--first-offset 1");
+    }
+    Files.writeString(file, joinRows(0, 1));
+    runWriter(1, output -> writeRows(output, 1, 4));
+    assertThat(Files.readString(file)).isEqualTo(joinRows(0, 4));
+  }
+
   /** A copy that preceded the truncation can lack the last rows. */
   @ParameterizedTest
   @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = "TRUNCATE.*")

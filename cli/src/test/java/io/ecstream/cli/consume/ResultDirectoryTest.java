@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -172,6 +173,30 @@ class ResultDirectoryTest {
 
     assertRefusal(2, paths.recoveryFile().toString());
     assertThat(Files.readString(paths.recoveryFile())).isEqualTo(joinRows(0, 2));
+  }
+
+  @Test
+  void savesTheRowsOfTheHiddenFileIfTheWholeDirectoryIsDeleted() throws IOException {
+    runWriter(
+        0,
+        output -> {
+          writeRows(output, 0, 2);
+          commitRows(output);
+          PathUtils.deleteDirectory(directory);
+
+          assertThatThrownBy(output::verifyOutput).hasMessageContaining("recent rows are saved");
+        });
+
+    assertThat(Files.readString(paths.recoveryFile())).isEqualTo(joinRows(0, 2));
+  }
+
+  @Test
+  void namesTheUnfinishedRowsOfADeletedSubscription() throws IOException {
+    rotateTwoRowsUntil(Step.RECORD_COMMIT);
+    owner = new OutputOwner("cluster", "default", 1);
+
+    assertRefusal(2, paths.file() + " has rows that no finished file has");
+    assertThat(Files.readString(paths.file())).isEqualTo(joinRows(0, 2));
   }
 
   @Test
