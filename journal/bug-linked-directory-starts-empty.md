@@ -1,5 +1,7 @@
 # A cluster that was started through a symbolic link started empty
 
+> Superseded by [Forming a cluster needs a marker](cluster-format.md).
+
 - **Found by:** an independent model tester (review of the operator's tools).
 - **Symptom:** With `data_directory: ../data/ID`, a cluster ran as `volume/prod`, and later through the link `prod`. It served as a new cluster, without its 1,000 acknowledged events.
 - **Cause:** `..` was removed lexically, so it named the parent of the link, not that of the file's directory.

@@ -1,5 +1,7 @@
 # A cluster that was started through a link to its `cluster.yaml` started empty
 
+> Superseded by [Forming a cluster needs a marker](cluster-format.md).
+
 - **Found by:** an independent model tester (the operator's tools).
 - **Symptom:** A plaintext cluster ran by `cluster start prod`, with the default `data/ID`. Its nodes were then started with `--config etc/cluster.yaml`, a symbolic link to that file.
   They created `etc/data/ID` and served as a new cluster, without its 1,000 acknowledged events (2 of 2 runs). A link to the directory kept them.

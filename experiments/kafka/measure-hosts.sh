@@ -96,6 +96,7 @@ run_start_cluster() {
   # Each machine has drawn another id.
   sed -i "s/^cluster_id: .*/cluster_id: $data/" "$cluster/cluster.yaml"
   if [[ $ROLE == node ]]; then
+    $ecstream cluster format "$cluster" --host "$HOST"
     $ecstream cluster start "$cluster" --host "$HOST" 2>&1 | tail -1
   elif [[ $ROLE == check ]]; then
     $ecstream cluster status "$cluster" --wait 2>&1 | tail -1

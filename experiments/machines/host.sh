@@ -29,16 +29,22 @@ delete_cluster() {
   rm -rf "$cluster" "$work_directory/data"
 }
 
-start_nodes() {
+# Runs 'ecstream cluster $1' if this host has nodes.
+run_cluster_command() {
   if grep -q "address: '$host:" "$cluster/cluster.yaml"; then
-    "$ecstream" cluster start "$cluster" --host "$host" >/dev/null
+    "$ecstream" cluster "$1" "$cluster" --host "$host" >/dev/null
   fi
+}
+
+start_nodes() {
+  run_cluster_command start
 }
 
 # Starts this host's nodes of the configuration $1, with empty disks.
 start_cluster() {
   mkdir -p "$cluster/run"
   cp "$1" "$cluster/cluster.yaml"
+  run_cluster_command format
   start_nodes
 }
 

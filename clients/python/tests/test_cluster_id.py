@@ -90,6 +90,7 @@ def replace_cluster(cluster: LocalCluster, cluster_id: str) -> None:
     for subdirectory in cluster.directory.glob("*/"):
         shutil.rmtree(subdirectory)
     cluster.config_file.write_text(text.replace(yaml.safe_load(text)["cluster_id"], cluster_id))
+    run_command("cluster", "format", cluster.directory)
     run_command("cluster", "start", cluster.directory)
 
 

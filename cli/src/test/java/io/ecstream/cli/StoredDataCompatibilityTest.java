@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 import org.apache.commons.compress.archivers.examples.Expander;
 import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
 import org.apache.commons.compress.compressors.xz.XZCompressorInputStream;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -171,7 +172,12 @@ class StoredDataCompatibilityTest {
             stored.job(),
             stored.getNodes(NodeRole.PROCESSOR).size(),
             new CodeParameters(stored.dataPieceCount(), stored.parityPieceCount()));
+    // The creation formats new controller directories, and would refuse the stored ones.
+    Path dataRoot = clusterDirectory.resolve("data");
+    Path storedDataRoot = Files.move(dataRoot, clusterDirectory.resolve("stored-data"));
     ClusterConfig generated = LocalCluster.create(clusterDirectory, spec).getConfig();
+    PathUtils.deleteDirectory(dataRoot);
+    Files.move(storedDataRoot, dataRoot);
     ClusterConfigFile.write(stored.withNodes(generated.nodes()), configFile);
   }
 }

@@ -4,7 +4,6 @@ import io.ecstream.files.FileReplacement;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -125,49 +124,6 @@ public final class ClusterConfigFile {
                 .map(ClusterConfigFile::parseUnresolvedPath)
                 .orElse(null),
             parseNodes(root, ClusterConfigFile::parseUnresolvedPath)));
-  }
-
-  /**
-   * Throws {@link ConfigException} if the data directory of {@code node} does not exist, and
-   * depends on whether {@code file} is named through a symbolic link, because {@link #read}
-   * resolves paths lexically. The node's data may then be in the other location. If {@code file}
-   * itself is a link, that location must exist, since its target is often only a store of
-   * configuration files.
-   */
-  public static void requireUnambiguousDataDirectory(Path file, NodeConfig node) {
-    if (Files.exists(node.dataDirectory())) {
-      return;
-    }
-    Path configuredPath =
-        parseNodes(YamlValue.read(file).asMapping(KEYS), ClusterConfigFile::parseUnresolvedPath)
-            .stream()
-            .filter(other -> other.id().equals(node.id()))
-            .findFirst()
-            .orElse(node)
-            .dataDirectory();
-    Path ancestor = Objects.requireNonNull(file.toAbsolutePath().getParent());
-    for (Path name : configuredPath.normalize()) {
-      if (name.toString().equals("..")) {
-        ancestor = ancestor.resolve(name);
-      }
-    }
-    try {
-      if (!configuredPath.isAbsolute() && !Files.isSameFile(ancestor, ancestor.normalize())) {
-        throw new ConfigException(
-            "%s: data_directory '%s' of %s is ambiguous, because '..' follows a symbolic link and can mean %s or %s; use an absolute path"
-                .formatted(
-                    file, configuredPath, node.id(), ancestor.toRealPath(), ancestor.normalize()));
-      }
-      Path targetDataDirectory = file.toRealPath().resolveSibling(configuredPath).normalize();
-      if (Files.exists(targetDataDirectory)) {
-        throw new ConfigException(
-            "%s: data_directory '%s' of %s is ambiguous, because the file is a symbolic link, and %s exists but %s does not; use an absolute path"
-                .formatted(
-                    file, configuredPath, node.id(), targetDataDirectory, node.dataDirectory()));
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   private static Path parseUnresolvedPath(YamlValue value) {

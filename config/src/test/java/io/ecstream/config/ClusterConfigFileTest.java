@@ -51,24 +51,6 @@ class ClusterConfigFileTest {
   }
 
   @Test
-  void refusesANewDataDirectoryIfTheTargetOfALinkedFileHasOne() throws IOException {
-    Path target = Files.writeString(directory.resolve("cluster.yaml"), VALID_TEXT);
-    Path link = Files.createDirectory(directory.resolve("etc")).resolve("cluster.yaml");
-    ClusterConfig config = ClusterConfigFile.read(Files.createSymbolicLink(link, target));
-    Path storedDirectory = Files.createDirectories(directory.resolve("data/s0")).toRealPath();
-    Files.createDirectory(directory.resolve("k0"));
-    Files.createDirectory(directory.resolve("etc/k0"));
-
-    assertThatThrownBy(
-            () -> ClusterConfigFile.requireUnambiguousDataDirectory(link, config.getNode("s0")))
-        .isInstanceOf(ConfigException.class)
-        .hasMessageContainingAll("'data/s0' of s0 is ambiguous", storedDirectory + " exists");
-    // k0 has a directory beside the link, and k1 has none in either location.
-    ClusterConfigFile.requireUnambiguousDataDirectory(link, config.getNode("k0"));
-    ClusterConfigFile.requireUnambiguousDataDirectory(link, config.getNode("k1"));
-  }
-
-  @Test
   void readsAndWritesTheOptionsOfSubscriptions() throws IOException {
     ClusterConfig config =
         readConfig(

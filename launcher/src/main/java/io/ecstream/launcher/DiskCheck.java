@@ -9,7 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
-/** Ends a wait that the full or failing disks of controllers or sources prolong, or lost input. */
+/** Ends a wait that is caused by full, failing or unformatted disks, or by lost input. */
 final class DiskCheck {
   /** A started cluster can free space by itself, by releasing the records that it has recovered. */
   private static final Duration FAILURE_TIMEOUT = Duration.ofSeconds(5);
@@ -30,18 +30,18 @@ final class DiskCheck {
         pendingNodes.stream()
             .filter(node -> node.role() == NodeRole.CONTROLLER && hasDiskFailure(node))
             .toList();
-    Optional<String> loss =
-        pendingNodes.stream()
-            .filter(node -> node.role() == NodeRole.SINK)
-            .map(monitoring::fetchFailure)
-            .filter(failure -> failure.contains(INPUT_LOSS_REMEDY))
-            .findFirst();
+    Optional<String> refusal =
+        findFailure(pendingNodes, NodeRole.CONTROLLER, NodeMain.NO_LOG_REFUSAL);
+    Optional<String> loss = findFailure(pendingNodes, NodeRole.SINK, INPUT_LOSS_REMEDY);
     if (!controllers.isEmpty()) {
       throwAfterTimeout(
           "the controllers %s cannot write to %s, because the disks are full or failing; free space, and repeat the command"
               .formatted(
                   controllers.stream().map(NodeConfig::id).toList(),
                   controllers.stream().map(NodeConfig::dataDirectory).toList()));
+    } else if (refusal.isPresent()) {
+      throw new IOException(
+          "the nodes are started, but the controllers are " + refusal.get().strip());
     } else if (loss.isPresent()) {
       throwAfterTimeout("the nodes are started, but " + loss.get().strip());
     } else if (pendingNodes.stream()
@@ -52,6 +52,15 @@ final class DiskCheck {
     } else {
       failureStartNanos = System.nanoTime();
     }
+  }
+
+  /** Returns a {@code /health} response of a node of {@code role} that contains {@code text}. */
+  private Optional<String> findFailure(List<NodeConfig> nodes, NodeRole role, String text) {
+    return nodes.stream()
+        .filter(node -> node.role() == role)
+        .map(monitoring::fetchFailure)
+        .filter(failure -> failure.contains(text))
+        .findFirst();
   }
 
   private boolean hasDiskFailure(NodeConfig node) {

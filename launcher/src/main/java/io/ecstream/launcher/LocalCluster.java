@@ -13,6 +13,7 @@ import io.ecstream.config.SettingsFormat;
 import io.ecstream.launcher.process.DetachedProcess;
 import io.ecstream.launcher.process.ProcessSet;
 import io.ecstream.launcher.process.Signal;
+import io.ecstream.server.node.NodeMain;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -53,10 +54,15 @@ public final class LocalCluster {
     this.nodes = nodes;
   }
 
-  /** Writes the configuration of a new cluster on free loopback ports. Starts no node. */
+  /**
+   * Writes the configuration of a new cluster on free loopback ports, and formats its controllers.
+   * Starts no node.
+   */
   public static LocalCluster create(Path directory, ClusterSpec spec) throws IOException {
     ConfigGenerator.writeLoopbackConfig(new ClusterDirectory(directory), spec);
-    return open(directory);
+    LocalCluster cluster = open(directory);
+    cluster.formatControllers();
+    return cluster;
   }
 
   /** Opens the cluster that {@code path/cluster.yaml} describes. Starts no node. */
@@ -91,6 +97,24 @@ public final class LocalCluster {
 
   public Path getConfigFile() {
     return directory.getConfigFile();
+  }
+
+  /** Returns the controllers that this object manages. */
+  public List<NodeConfig> listControllers() {
+    return nodes.stream()
+        .map(LocalNode::config)
+        .filter(node -> node.role() == NodeRole.CONTROLLER)
+        .toList();
+  }
+
+  /** Allows the controllers to form a new cluster once. Throws if one runs or has data. */
+  public void formatControllers() throws IOException {
+    NodeMain.formatControllers(listControllers(), config.clusterId());
+  }
+
+  /** Returns the controllers that have neither been formatted nor started on this machine. */
+  public List<NodeConfig> listEmptyControllers() {
+    return listControllers().stream().filter(node -> !NodeMain.hasLogDirectory(node)).toList();
   }
 
   /** Returns the URL of the first sink's dashboard. */

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntSupplier;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -134,6 +135,7 @@ class ExternalNodesTest {
   void theStartFailsIfAControllerLacksSpaceForItsLog() throws IOException {
     cluster.requireSpaceToStart();
     Path dataDirectory = cluster.getConfig().getNode("controller-1").dataDirectory();
+    PathUtils.deleteDirectory(dataDirectory);
     Path link =
         Files.createSymbolicLink(
             Files.createDirectories(dataDirectory).resolve("raft"), Path.of("/proc/self"));

@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
       ResizeCommand.class,
       StopCommand.class,
       InitCommand.class,
+      FormatCommand.class,
       ReplaceHostCommand.class,
       SkipLostCommand.class,
       CertificatesCommand.class

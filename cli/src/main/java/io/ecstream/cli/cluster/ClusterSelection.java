@@ -1,7 +1,10 @@
 package io.ecstream.cli.cluster;
 
+import io.ecstream.config.ConfigException;
+import io.ecstream.config.NodeConfig;
 import io.ecstream.launcher.LocalCluster;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -20,5 +23,16 @@ final class ClusterSelection {
   LocalCluster openCluster() {
     LocalCluster cluster = LocalCluster.open(directory);
     return host == null ? cluster : cluster.selectHost(host);
+  }
+
+  /** Throws if there is no {@code --host}, and one of {@code nodes} has no loopback address. */
+  void requireLocalNodes(List<NodeConfig> nodes) {
+    for (NodeConfig node : nodes) {
+      if (host == null && !node.isOnLoopback()) {
+        throw new ConfigException(
+            "node %s belongs to host %s; run this command on each host with --host NAME"
+                .formatted(node.id(), node.getHost()));
+      }
+    }
   }
 }

@@ -129,6 +129,7 @@ final class InitCommand implements Callable<Integer> {
     HostPlacement.findRisks(config).forEach(risk -> errors.println("warning: " + risk));
     errors.printf(
         "Wrote %s with %d nodes. Copy it to each host%s, and run there:%n"
+            + "  ecstream cluster format DIR --host NAME    # only before the first start%n"
             + "  ecstream cluster start DIR --host NAME%n",
         directory.getConfigFile(),
         config.nodes().size(),

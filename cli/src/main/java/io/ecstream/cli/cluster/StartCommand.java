@@ -52,6 +52,14 @@ final class StartCommand implements Callable<Integer> {
         selection.host == null && !new ClusterDirectory(selection.directory).hasConfigFile();
     PrintWriter errors = spec.commandLine().getErr();
     LocalCluster cluster = isNew ? createCluster(errors) : openExistingCluster();
+    if (selection.host != null) {
+      // The command returns before the controllers can refuse to form a cluster.
+      for (NodeConfig node : cluster.listEmptyControllers()) {
+        errors.printf(
+            "warning: %s has no log in %s, so it can only join an existing cluster; for a new cluster, stop it and run 'ecstream cluster format'%n",
+            node.id(), node.dataDirectory());
+      }
+    }
     try {
       cluster.startStoppedNodes(errors::println);
       cluster.requireNoPausedNode();
@@ -115,13 +123,7 @@ final class StartCommand implements Callable<Integer> {
     if (usesTls && cluster.getConfig().tlsDirectory() == null) {
       throw new ConfigException("--tls is given, but this cluster was created without TLS");
     }
-    for (NodeConfig node : nodes) {
-      if (selection.host == null && !node.isOnLoopback()) {
-        throw new ConfigException(
-            "node %s belongs to host %s; run this command on each host with --host NAME"
-                .formatted(node.id(), node.getHost()));
-      }
-    }
+    selection.requireLocalNodes(nodes);
     cluster.changeSettings(specOptions.settings);
     return selection.openCluster();
   }

@@ -12,6 +12,7 @@ import io.ecstream.server.wire.StatusQuery;
 import io.ecstream.server.wire.WitnessList;
 import io.ecstream.server.wire.WitnessReport;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
@@ -83,6 +84,10 @@ final class AdmissionExchange {
     return rule.isWaitingForWitnesses();
   }
 
+  Optional<String> findRefusal() {
+    return rule.findRefusal();
+  }
+
   void recordWitness(String nodeId, WitnessReport report) {
     long nowNanos = environment.getNanoTime();
     if (report.getFenceTerm() > witnessedFenceTerm) {
@@ -131,7 +136,8 @@ final class AdmissionExchange {
             .setLastIndex(last.index())
             .setHasWitnessedHistory(hasHistory.test(request.getWitnessedPosition()))
             .setIsAdmitted(isAdmitted)
-            .setIsBlank(log.isBlank());
+            .setIsBlank(log.isBlank())
+            .setIsUnformatted(log.isUnformatted());
     WitnessList confirmedList = applier.findConfirmedList();
     if (confirmedList.getEpoch() > 0) {
       status.setConfirmedList(confirmedList);

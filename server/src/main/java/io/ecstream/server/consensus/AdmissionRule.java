@@ -40,6 +40,9 @@ import org.jspecify.annotations.Nullable;
  * In all cases the most up-to-date log must start with the highest witnessed position. No timeout
  * replaces any of these reports.
  *
+ * <p>If no reporting controller has an entry, a floor would create a new cluster. That requires a
+ * majority of formatted disks, because unmounted volumes and wrong paths are empty too.
+ *
  * <p>The witnesses are those of the latest list in their own reports, or that the most up-to-date
  * log confirms. This controller's disk and file may be too old to tell. A list stays in force until
  * a witness and its backup have applied a later one, and one of those two must report; or until the
@@ -125,6 +128,7 @@ final class AdmissionRule {
     confirmedList = best.reply().getStatus().getConfirmedList();
     boolean isVerified =
         best.reply().getStatus().getHasWitnessedHistory()
+            && !lacksFormattedMajority()
             && ((hasMajority() && canOmitWitnesses(best.reply()))
                 || (hasAllControllers() && findObjection(best).isEmpty()));
     isFirstStart = isVerified && hasAllControllers() && best.getPosition().index() == 0;
@@ -153,7 +157,7 @@ final class AdmissionRule {
 
   /** See {@link Consensus#isWaitingForWitnesses}. */
   boolean isWaitingForWitnesses() {
-    if (floor != null || !hasAllControllers()) {
+    if (floor != null || !hasAllControllers() || lacksFormattedMajority()) {
       return false;
     }
     Report best = findBestReport();
@@ -162,6 +166,16 @@ final class AdmissionRule {
         && !isSoleLog(best)
         && !hasForeignTerm()
         && Objects.requireNonNull(reports.get(nodeId)).getPosition().equals(best.getPosition());
+  }
+
+  /** See {@link Consensus#findRefusal}. */
+  Optional<String> findRefusal() {
+    if (floor != null || !hasAllControllers() || !lacksFormattedMajority()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "%s, and %s are not formatted; mount their volumes, or correct their data_directory. Only for a new cluster, stop them and run 'ecstream cluster format'"
+            .formatted(Consensus.NO_LOG_REFUSAL, listUnformattedIds()));
   }
 
   /** Returns the witnesses that have reported. */
@@ -203,7 +217,9 @@ final class AdmissionRule {
             .formatted(witnessedPosition.getEntryCount());
       }
       return best.reply().getStatus().getHasWitnessedHistory()
-          ? findObjection(best).orElse("it waits for every controller's first write")
+          ? findRefusal()
+              .or(() -> findObjection(best))
+              .orElse("it waits for every controller's first write")
           : describeForeignLog(best);
     }
     String description = "%s do not answer; start them".formatted(unresponsiveIds);
@@ -216,6 +232,20 @@ final class AdmissionRule {
         ? "%s. Sources and sinks cannot substitute, because %s are unreachable or have restarted"
             .formatted(description, listMissingWitnessIds())
         : description;
+  }
+
+  /** Returns whether no reported log has an entry, and too few disks allow a new cluster. */
+  private boolean lacksFormattedMajority() {
+    return findBestReport().getPosition().index() == 0
+        && reports.size() - listUnformattedIds().size() <= controllerIds.size() / 2;
+  }
+
+  private List<String> listUnformattedIds() {
+    return reports.values().stream()
+        .filter(report -> report.reply().getStatus().getIsUnformatted())
+        .map(Report::controllerId)
+        .sorted()
+        .toList();
   }
 
   private boolean hasMajority() {

@@ -8,6 +8,9 @@ import java.util.Optional;
 
 /** A replicated log among the controllers. All methods and callbacks run on the role thread. */
 public interface Consensus {
+  /** Starts the result of {@link #findRefusal}. */
+  String NO_LOG_REFUSAL = "no controller has a log";
+
   /** The deterministic state that the log drives. */
   interface StateMachine {
     /** Applies the next committed entry. */
@@ -48,6 +51,9 @@ public interface Consensus {
    * waits only for sources and sinks to start.
    */
   boolean isWaitingForWitnesses();
+
+  /** Returns the cause and the remedy if all controllers are empty and may not form a cluster. */
+  Optional<String> findRefusal();
 
   /** Returns the leader of the current term, or "" if it is unknown. */
   String getLeaderId();

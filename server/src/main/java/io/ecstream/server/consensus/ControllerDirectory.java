@@ -1,7 +1,9 @@
 package io.ecstream.server.consensus;
 
+import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.ecstream.server.storage.Disk;
 import io.ecstream.server.storage.FileDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -10,13 +12,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Opens the directory of a controller's log, and migrates that of release 0.2.0 or 0.3.0. */
+/**
+ * Formats and opens the directory of a controller's log, and migrates that of release 0.2.0 or
+ * 0.3.0.
+ */
 public final class ControllerDirectory {
   static final String MIGRATED_DIRECTORY_NAME = "migrated";
 
@@ -43,7 +50,7 @@ public final class ControllerDirectory {
    * @throws UncheckedIOException if {@code dataDirectory} is inaccessible or in use
    */
   public static FileDisk openDisk(Path dataDirectory, String clusterId) {
-    Path directory = dataDirectory.resolve(LOG_DIRECTORY_NAME);
+    Path directory = getLogDirectory(dataDirectory);
     try {
       waitForFreeSpace(dataDirectory);
       FileDisk disk = new FileDisk(directory);
@@ -60,6 +67,38 @@ public final class ControllerDirectory {
     }
   }
 
+  /**
+   * Allows the controllers of {@code dataDirectories} to form a new cluster, once. A repeated call
+   * is harmless.
+   *
+   * @throws IOException before it formats any, if one has data
+   * @throws UncheckedIOException if one is inaccessible or in use
+   */
+  public static void formatDirectories(List<Path> dataDirectories, String clusterId)
+      throws IOException {
+    try (Closer closer = Closer.create()) {
+      List<Disk> disks = new ArrayList<>();
+      for (Path dataDirectory : dataDirectories) {
+        FileDisk disk = closer.register(new FileDisk(getLogDirectory(dataDirectory)));
+        if (hasEarlierReleaseLog(disk.getDirectory())
+            || new LogFiles(disk, clusterId).recoverLog().getLastIndex() > 0) {
+          throw new IOException(
+              "%s has the log of an existing cluster, so no directory was formatted; a controller with an empty data_directory joins that cluster without 'cluster format'"
+                  .formatted(dataDirectory));
+        }
+        disks.add(disk);
+      }
+      for (Disk disk : disks) {
+        new LogFiles(disk, clusterId).formatLog(ThreadLocalRandom.current().nextLong());
+      }
+    }
+  }
+
+  /** Returns the directory of the log files below {@code dataDirectory}. */
+  public static Path getLogDirectory(Path dataDirectory) {
+    return dataDirectory.resolve(LOG_DIRECTORY_NAME);
+  }
+
   /** Allocates both log files, so that the controller can commit after its disk has filled up. */
   public static void reserveSpace(FileDisk disk) {
     try {
@@ -74,6 +113,12 @@ public final class ControllerDirectory {
   static boolean hasReservedSpace(Path directory) {
     return LogFiles.FILE_NAMES.stream()
         .allMatch(name -> directory.resolve(name).toFile().length() >= LogFiles.MIN_FILE_BYTES);
+  }
+
+  /** Releases 0.2.0 and 0.3.0 kept their logs in subdirectories. */
+  private static boolean hasEarlierReleaseLog(Path directory) throws IOException {
+    return MoreFiles.listFiles(directory).stream()
+        .anyMatch(path -> Files.isDirectory(path) && !path.endsWith(MARKER_DIRECTORY_NAME));
   }
 
   /** Ratis's directory is authoritative until its rename, so a crash repeats the migration. */
@@ -112,7 +157,7 @@ public final class ControllerDirectory {
 
   /** Returns whether {@link #openDisk} would wait for free space. */
   public static boolean lacksSpace(Path dataDirectory) throws IOException {
-    Path path = dataDirectory.resolve(LOG_DIRECTORY_NAME).toAbsolutePath();
+    Path path = getLogDirectory(dataDirectory).toAbsolutePath();
     if (hasReservedSpace(path)) {
       return false;
     }

@@ -120,6 +120,15 @@ final class LogFiles {
     return RaftLog.fromRecords(newest.records());
   }
 
+  /** Writes and syncs the marker of a new cluster, unless the disk has it or a term. */
+  void formatLog(long randomToken) throws IOException {
+    RaftLog log = recoverLog();
+    if (log.isUnformatted()) {
+      log.markFormatted();
+      writeRecord(log.startWrite().orElseThrow(), randomToken);
+    }
+  }
+
   /**
    * Writes and syncs {@code record}. It must have a snapshot after a recovery or a failure. The
    * deletion of the file is an ordinary failure, because that snapshot creates a file again.

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -90,6 +91,11 @@ public class RaftConsensus implements Consensus {
   @Override
   public boolean isWaitingForWitnesses() {
     return !writer.hasFailed() && getAdmission().isWaitingForWitnesses();
+  }
+
+  @Override
+  public Optional<String> findRefusal() {
+    return getAdmission().findRefusal();
   }
 
   @Override

@@ -28,6 +28,7 @@ final class RaftLog {
   private long baseHash;
   private long term;
   private String votedId = "";
+  private boolean isFormatted;
 
   /** The last index that is synced or being written. */
   private long writtenIndex;
@@ -47,6 +48,7 @@ final class RaftLog {
         log.replaceWithSnapshot(record.getSnapshot());
       }
       log.setVote(record.getTerm(), record.getVotedId());
+      log.isFormatted = record.getIsFormatted();
       log.truncateAfter(record.getFirstIndex() - 1);
       record.getEntriesList().forEach(log::appendEntry);
     }
@@ -66,6 +68,16 @@ final class RaftLog {
   /** Returns whether the disk has no term, like that of a controller that was never admitted. */
   boolean isBlank() {
     return syncedTerm == 0;
+  }
+
+  /** Returns whether the disk is blank and lacks the marker of a new cluster. */
+  boolean isUnformatted() {
+    return isBlank() && !isFormatted;
+  }
+
+  /** Sets the marker of a new cluster. The record that stores the first term also removes it. */
+  void markFormatted() {
+    isFormatted = true;
   }
 
   boolean isVoteSynced() {
@@ -198,6 +210,7 @@ final class RaftLog {
         RaftLogRecord.newBuilder()
             .setTerm(term)
             .setVotedId(votedId)
+            .setIsFormatted(isFormatted && term == 0)
             .setFirstIndex(previousIndex + 1)
             .addAllEntries(readEntriesAfter(previousIndex, Long.MAX_VALUE));
     if (needsSnapshotWrite) {

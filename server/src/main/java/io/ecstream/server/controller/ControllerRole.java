@@ -127,7 +127,7 @@ public final class ControllerRole implements Role {
 
   @Override
   public Optional<String> findFailure() {
-    return consensus.hasWriteFailed() ? Optional.of(DISK_FAILURE) : Optional.empty();
+    return consensus.hasWriteFailed() ? Optional.of(DISK_FAILURE) : consensus.findRefusal();
   }
 
   /** Returns the ids of the sources and sinks that the applied log has removed. */

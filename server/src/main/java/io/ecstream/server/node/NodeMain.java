@@ -5,11 +5,14 @@ import io.ecstream.config.ClusterConfigFile;
 import io.ecstream.config.DnsCache;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
+import io.ecstream.server.consensus.Consensus;
 import io.ecstream.server.consensus.ControllerDirectory;
 import io.ecstream.server.runtime.NodeRemovedException;
 import io.ecstream.server.runtime.Role;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
@@ -25,6 +28,9 @@ public final class NodeMain {
 
   /** Is in the {@code /health} response of a source or controller that cannot write its log. */
   public static final String DISK_FAILURE = Role.DISK_FAILURE;
+
+  /** Is in the {@code /health} response of empty controllers that may not form a cluster. */
+  public static final String NO_LOG_REFUSAL = Consensus.NO_LOG_REFUSAL;
 
   /** deploy/ecstream@.service does not restart a node after it. */
   public static final int REMOVED_EXIT_CODE = 3;
@@ -46,6 +52,18 @@ public final class NodeMain {
         && ControllerDirectory.lacksSpace(node.dataDirectory());
   }
 
+  /** Returns whether {@code controller} has been formatted or started on this machine. */
+  public static boolean hasLogDirectory(NodeConfig controller) {
+    return Files.exists(ControllerDirectory.getLogDirectory(controller.dataDirectory()));
+  }
+
+  /** Allows {@code controllers} to form a new cluster once. Throws if one runs or has data. */
+  public static void formatControllers(List<NodeConfig> controllers, String clusterId)
+      throws IOException {
+    ControllerDirectory.formatDirectories(
+        controllers.stream().map(NodeConfig::dataDirectory).toList(), clusterId);
+  }
+
   public static void main(String[] arguments) {
     if (arguments.length != 2) {
       System.err.println("usage: NodeMain CONFIG_FILE NODE_ID");
@@ -63,9 +81,6 @@ public final class NodeMain {
     LogRotator.startIfConfigured();
     ClusterConfig config = ClusterConfigFile.read(configFile);
     NodeConfig node = config.getNode(nodeId);
-    if (node.role() != NodeRole.PROCESSOR) {
-      ClusterConfigFile.requireUnambiguousDataDirectory(configFile, node);
-    }
     CompletableFuture<Void> preparation = NodePreparation.startTasks(config, node);
     NodeProcess process = new NodeProcess(config, node, failureHandler);
     log.registerMeters(process.getEnvironment().getMeterRegistry());

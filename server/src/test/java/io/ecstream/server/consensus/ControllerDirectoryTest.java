@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,22 @@ class ControllerDirectoryTest {
         snapshotDirectory.resolve("snapshot.1_3.md5"),
         HexFormat.of().formatHex(MessageDigest.getInstance("MD5").digest(snapshot))
             + " *snapshot.1_3\n");
+  }
+
+  @Test
+  void formatRefusesTheLogOfAnEarlierReleaseBeforeAndAfterItsMigration() throws Exception {
+    Path emptyDirectory = dataDirectory.resolve("other");
+    List<Path> directories = List.of(emptyDirectory, dataDirectory);
+
+    assertThatThrownBy(() -> ControllerDirectory.formatDirectories(directories, CLUSTER_ID))
+        .hasMessageContaining(dataDirectory + " has the log of an existing cluster");
+    assertThat(groupDirectory).exists();
+    ControllerDirectory.openDisk(dataDirectory, CLUSTER_ID).close();
+    MoreFiles.deleteRecursively(raftDirectory.resolve(ControllerDirectory.MIGRATED_DIRECTORY_NAME));
+
+    assertThatThrownBy(() -> ControllerDirectory.formatDirectories(directories, CLUSTER_ID))
+        .hasMessageContaining(dataDirectory + " has the log of an existing cluster");
+    assertThat(emptyDirectory.resolve("raft")).isDirectoryNotContaining("glob:**/log-*");
   }
 
   @Test

@@ -51,6 +51,7 @@ final class ControllerGroup {
     random = new SplittableRandom(seed);
     network = new ControllerNetwork(scheduler, random, running);
     CONTROLLER_IDS.forEach(this::eraseDisk);
+    CONTROLLER_IDS.forEach(this::formatDisk);
   }
 
   TestController getController(String nodeId) {
@@ -166,6 +167,10 @@ final class ControllerGroup {
 
   void eraseDisk(String nodeId) {
     disks.put(nodeId, new SimulatedDisk(random, DISK_BYTES));
+  }
+
+  void formatDisk(String nodeId) {
+    FormattedDisks.formatDisk(getDisk(nodeId), CONFIG);
   }
 
   void replaceDisk(String nodeId, SimulatedDisk disk) {

@@ -12,7 +12,9 @@ import io.ecstream.server.simulation.SimulatedDisk;
 import io.ecstream.server.storage.Disk;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,7 +129,10 @@ class RaftConsensusTest {
   @Test
   void keepsTheLogThroughAFullDiskAndAPowerLossOnEveryController() {
     CONTROLLER_IDS.forEach(id -> group.getDisk(id).setForeignBytes(ControllerGroup.DISK_BYTES));
-    leader.submitEntry("x".repeat(1 << 20));
+    // A compressible entry would fit into the other log file, which the formatting has created.
+    byte[] content = new byte[1 << 19];
+    new SplittableRandom(1).nextBytes(content);
+    leader.submitEntry(HexFormat.of().formatHex(content));
     group.scheduler.runFor(Duration.ofSeconds(1));
     assertThat(group.running.values()).noneMatch(TestController::isInQuorum);
     group.stopAll();

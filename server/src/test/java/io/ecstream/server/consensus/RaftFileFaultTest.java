@@ -42,7 +42,10 @@ class RaftFileFaultTest {
   @TempDir Path directory;
 
   @BeforeEach
-  void startGroup() {
+  void startGroup() throws IOException {
+    ControllerDirectory.formatDirectories(
+        CONTROLLER_IDS.stream().map(directory::resolve).toList(),
+        ControllerGroup.CONFIG.clusterId());
     startStoppedControllers();
     group.commitEntries(2 * SNAPSHOT_INTERVAL + 10);
     group.waitForConvergence();

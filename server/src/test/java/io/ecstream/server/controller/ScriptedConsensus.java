@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A consensus whose state the test sets. */
@@ -44,6 +45,11 @@ final class ScriptedConsensus implements Consensus {
   @Override
   public boolean isWaitingForWitnesses() {
     return false;
+  }
+
+  @Override
+  public Optional<String> findRefusal() {
+    return Optional.empty();
   }
 
   @Override

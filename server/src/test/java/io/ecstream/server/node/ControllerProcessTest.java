@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.Event;
 import io.ecstream.client.Producer;
+import io.ecstream.server.consensus.ControllerDirectory;
 import io.ecstream.server.consensus.FaultyDisk.Fault;
 import java.io.IOException;
 import java.io.InputStream;
@@ -47,6 +48,8 @@ class ControllerProcessTest {
   @BeforeEach
   void startCluster() throws Exception {
     writeConfig();
+    ControllerDirectory.formatDirectories(
+        CONTROLLER_IDS.stream().map(directory::resolve).toList(), "test");
     for (String nodeId : CONTROLLER_IDS) {
       restartNode(nodeId);
     }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.ecstream.server.transport.SocketFixtures;
-import io.ecstream.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -161,74 +160,6 @@ class NodeMainTest {
             + "allow_plaintext: true\n");
     Path hostsFile = Files.writeString(directory.resolve("hosts"), hostsText);
     startNode("s0", "-Djdk.net.hosts.file=" + hostsFile);
-  }
-
-  @Test
-  void aNewDataDirectoryAboveALinkedClusterDirectoryIsRefused() throws Exception {
-    Path root = directory;
-    Path target = Files.createDirectories(root.resolve("volume/prod"));
-    Files.writeString(
-        target.resolve("cluster.yaml"),
-        Files.readString(root.resolve("cluster.yaml"))
-            .replace("data_directory: s0", "data_directory: ../s0"));
-    directory = Files.createSymbolicLink(root.resolve("prod"), target);
-
-    assertFails(startNode("s0"), "data_directory '../s0' of s0 is ambiguous");
-
-    Files.createDirectory(root.resolve("s0"));
-    startNode("s0");
-    startNode("s1");
-    SocketFixtures.waitUntil(
-        "the existing and the unambiguous directory are in use",
-        () ->
-            Files.exists(root.resolve("s0/payload-1.segment"))
-                && Files.exists(target.resolve("s1/payload-1.segment")));
-  }
-
-  @Test
-  @ExpectedFailure("the real path does not show the links through which a node has been started")
-  void theRealPathFindsTheDataThatAnEarlierReleaseStoredAboveALink() throws Exception {
-    Path root = directory;
-    directory = Files.createDirectories(root.resolve("volume/prod"));
-    Files.writeString(
-        directory.resolve("cluster.yaml"),
-        Files.readString(root.resolve("cluster.yaml"))
-            .replace("data_directory: s0", "data_directory: ../s0"));
-    Files.createSymbolicLink(root.resolve("prod"), directory);
-    Path storedLock = Files.createDirectory(root.resolve("s0")).resolve("storage.lock");
-    Path newDirectory = root.resolve("volume/s0");
-
-    Process source = startNode("s0");
-    SocketFixtures.waitUntil(
-        "s0 has exited or opened a data directory",
-        () -> !source.isAlive() || Files.exists(storedLock) || Files.exists(newDirectory));
-
-    assertThat(newDirectory).doesNotExist();
-  }
-
-  @Test
-  @ExpectedFailure("the target of a symbolic link does not show the link's directory")
-  void theTargetOfALinkedFileFindsTheDataBesideTheLink() throws Exception {
-    Path root = directory;
-    directory = Files.createDirectory(root.resolve("etc"));
-    Path link = directory.resolve("cluster.yaml");
-    Files.createSymbolicLink(link, root.resolve("cluster.yaml"));
-    Process first = startNode("s0");
-    SocketFixtures.waitUntil(
-        "s0 has exited or created a segment",
-        () -> !first.isAlive() || Files.exists(link.resolveSibling("s0/payload-1.segment")));
-    first.destroyForcibly().onExit().join();
-    Path storedLock = link.resolveSibling("s0/storage.lock");
-    Files.deleteIfExists(storedLock);
-    Path newDirectory = root.resolve("s0");
-
-    directory = root;
-    Process second = startNode("s0");
-    SocketFixtures.waitUntil(
-        "s0 has exited or opened a data directory",
-        () -> !second.isAlive() || Files.exists(storedLock) || Files.exists(newDirectory));
-
-    assertThat(newDirectory).doesNotExist();
   }
 
   @Test

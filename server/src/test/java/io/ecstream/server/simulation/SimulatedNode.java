@@ -3,6 +3,8 @@ package io.ecstream.server.simulation;
 import com.google.protobuf.ByteString;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeConfig;
+import io.ecstream.config.NodeRole;
+import io.ecstream.server.consensus.FormattedDisks;
 import io.ecstream.server.controller.ControllerRole;
 import io.ecstream.server.processor.ProcessorRole;
 import io.ecstream.server.results.ResultKey;
@@ -58,6 +60,9 @@ final class SimulatedNode {
     this.cluster = cluster;
     this.config = config;
     disk = new SimulatedDisk(cluster.random, DISK_BYTES);
+    if (config.role() == NodeRole.CONTROLLER) {
+      FormattedDisks.formatDisk(disk, cluster.config);
+    }
   }
 
   Optional<Instance> findInstance() {
