@@ -37,12 +37,6 @@ record GroupJoin(JoinState state, JoinOptions options, JoinOutput output) {
 
   void addMember(String labelId, Member member) {
     LabelGroup group = findGroup(labelId, member.stream());
-    if (group.label == null && options.matchesStreams()) {
-      LabelGroup earlier = readGroupWithoutStream(labelId);
-      if (earlier.label != null && member.stream().equals(earlier.label.stream())) {
-        group = earlier;
-      }
-    }
     switch (group.status) {
       case WITHOUT_LABEL -> {
         group.lastMemberNanos =
@@ -139,8 +133,17 @@ record GroupJoin(JoinState state, JoinOptions options, JoinOutput output) {
     return members.reversed();
   }
 
+  /** With --match-streams, also finds a label of {@code stream} from before that option. */
   private LabelGroup findGroup(String labelId, @Nullable String stream) {
-    return readGroup(RecordCodec.createGroupKey(labelId, options.selectKeyStream(stream)));
+    LabelGroup group =
+        readGroup(RecordCodec.createGroupKey(labelId, options.selectKeyStream(stream)));
+    if (group.label == null && options.matchesStreams()) {
+      LabelGroup earlier = readGroupWithoutStream(labelId);
+      if (earlier.label != null && Objects.equals(stream, earlier.label.stream())) {
+        return earlier;
+      }
+    }
+    return group;
   }
 
   /** With --match-streams, this group has what the join stored before it got that option. */

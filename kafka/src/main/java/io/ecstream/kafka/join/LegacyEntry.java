@@ -1,6 +1,7 @@
 package io.ecstream.kafka.join;
 
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,7 @@ record LegacyEntry(
   static final int ARRIVAL_INDEX = 2;
 
   private static final byte FORMAT_WITHOUT_TIMESTAMP = 1;
+  private static final long UNKNOWN_TIMESTAMP = Long.MIN_VALUE;
 
   /** In the order of the stored numbers. */
   enum Kind {
@@ -46,13 +48,21 @@ record LegacyEntry(
     return isWaitingEvent() || kind == Kind.EXPIRED_EVENT || kind == Kind.DROPPED_EVENT;
   }
 
+  /**
+   * Returns whether this timestamp is known to be more than {@code delay} before {@code later}'s.
+   */
+  boolean precedesBy(LegacyEntry later, Duration delay) {
+    return timestampMillis != UNKNOWN_TIMESTAMP
+        && later.timestampMillis - timestampMillis > delay.toMillis();
+  }
+
   static LegacyEntry readEntry(ByteBuffer input) {
     byte format = input.get();
     Kind kind = Kind.values()[input.get()];
     long arrivalNanos = input.getLong();
     double value = input.getDouble();
     String stream = RecordCodec.readOptionalText(input);
-    long timestampMillis = Long.MIN_VALUE;
+    long timestampMillis = UNKNOWN_TIMESTAMP;
     if (format != FORMAT_WITHOUT_TIMESTAMP) {
       timestampMillis = input.getLong();
       var _ = input.getInt(); // The input partition.

@@ -6,9 +6,12 @@ import io.ecstream.kafka.join.EventSlot.Status;
 import io.ecstream.kafka.join.LabelGroup.Member;
 import io.ecstream.kafka.join.LegacyEntry.Kind;
 import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,7 +41,7 @@ record StateMigration(
           .thenComparingLong(LegacyEntry::arrivalNanos);
 
   /** The waiting events that share a label, and the labels that follow them. */
-  private record IdUse(List<LegacyEntry> events, List<LegacyEntry> labels) {}
+  private record IdUse(Deque<LegacyEntry> events, List<LegacyEntry> labels) {}
 
   /**
    * Stores an unread repartition record of an earlier release as that release would have. All of
@@ -157,13 +160,14 @@ record StateMigration(
    */
   private List<IdUse> listUses(List<LegacyEntry> entries) {
     boolean hasSettledLabel = !filterEntries(entries, Kind.SETTLED_LABEL).isEmpty();
-    List<IdUse> uses = new ArrayList<>(List.of(new IdUse(new ArrayList<>(), new ArrayList<>())));
+    List<IdUse> uses = new ArrayList<>(List.of(new IdUse(new ArrayDeque<>(), new ArrayList<>())));
     boolean hasEvent = false;
     for (LegacyEntry entry : entries) {
       if (entry.isEvent()) {
         if (hasEvent && !uses.getLast().labels.isEmpty()) {
-          uses.add(new IdUse(new ArrayList<>(), new ArrayList<>()));
+          uses.add(new IdUse(new ArrayDeque<>(), new ArrayList<>()));
         }
+        dropSupersededEntries(uses.getLast(), entry);
         hasEvent = true;
         if (entry.isWaitingEvent()) {
           uses.getLast().events.add(entry);
@@ -177,6 +181,22 @@ record StateMigration(
       }
     }
     return uses;
+  }
+
+  /**
+   * Drops the events, or the labels without an event, that precede {@code nextEvent} by more than
+   * two windows. The earlier release allowed such a reuse, and stored both uses from a backlog.
+   */
+  private void dropSupersededEntries(IdUse use, LegacyEntry nextEvent) {
+    Duration reuseDelay = options.window().multipliedBy(2);
+    while (!use.events.isEmpty() && use.events.getFirst().precedesBy(nextEvent, reuseDelay)) {
+      state.getArrivals().deleteArrival(use.events.removeFirst().arrivalNanos());
+      state.incrementCounter(JoinCounter.EXPIRED_EVENTS);
+    }
+    if (!use.labels.isEmpty() && use.labels.getLast().precedesBy(nextEvent, reuseDelay)) {
+      use.labels.forEach(_ -> state.incrementCounter(JoinCounter.UNMATCHED_LABELS));
+      use.labels.clear();
+    }
   }
 
   /** The last label corrects the others, unless each may belong to one of several events. */
@@ -229,10 +249,13 @@ record StateMigration(
   }
 
   private static void restorePrediction(EventSlot slot, List<LegacyEntry> entries) {
-    List<Double> predictions =
-        filterEntries(entries, Kind.RESULT).stream().map(LegacyEntry::value).distinct().toList();
-    slot.hasResult = !predictions.isEmpty();
-    slot.prediction = predictions.size() == 1 ? predictions.getFirst() : Double.NaN;
+    List<LegacyEntry> results = filterEntries(entries, Kind.RESULT);
+    // With --ids-span-streams, a result can belong to an unread event of another stream.
+    boolean isCertain =
+        results.stream().map(LegacyEntry::value).distinct().count() == 1
+            && results.stream().allMatch(result -> Objects.equals(result.stream(), slot.stream));
+    slot.hasResult = !results.isEmpty();
+    slot.prediction = isCertain ? results.getFirst().value() : Double.NaN;
   }
 
   private static void markAsUsed(EventSlot slot, List<LegacyEntry> entries) {

@@ -144,6 +144,21 @@ class IdConflictTest extends TopologyFixture {
   }
 
   @Test
+  void detectsAConflictWithAGroupLabelFromBeforeItMatchedStreams() {
+    startJoin(1, false);
+    sendRecord("labels", null, "{'label_id':'bag','depot':'a','late':1}");
+    matchesStreams = true;
+    restartJoin();
+    sendRecord("labels", null, "{'label_id':'bag','depot':'a','late':1}");
+    sendRecord("labels", null, "{'label_id':'bag','depot':'b','late':0}");
+
+    assertThat(readNonzeroCounters()).isEqualTo(Map.of(DUPLICATE_LABELS, 1L));
+    assertThatThrownBy(() -> sendRecord("labels", null, "{'label_id':'bag','depot':'a','late':0}"))
+        .rootCause()
+        .hasMessageContaining("the label_id 'bag' already has a different label");
+  }
+
+  @Test
   void keepsItsStateWhenItStartsToMatchStreams() {
     startJoin(1, false);
     sendScoredEvent("a", "p", 1);

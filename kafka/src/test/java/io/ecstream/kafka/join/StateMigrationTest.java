@@ -31,6 +31,8 @@ class StateMigrationTest extends TopologyFixture {
   /** One second after the start, which is the time of the state's clock. */
   private long arrivalNanos = 1_000_000_100;
 
+  private long timestampOffsetMillis;
+
   @Test
   void completesEachPartOfAMatch() {
     startJoin(1, false);
@@ -102,6 +104,50 @@ class StateMigrationTest extends TopologyFixture {
     assertThat(readOutput())
         .containsExactly(formatOutput("a", "p", 1, 0, 0.1), formatOutput("a", "p", 2, 1, 0.2));
     assertStateExpires();
+  }
+
+  /** The earlier release read both uses of each id from a backlog, so it has expired neither. */
+  @Test
+  void separatesTwoUsesOfAnIdThatAreOverTwoWindowsApart() {
+    startJoin(1, false);
+    for (String id : List.of("labelled", "waiting", "scans")) {
+      storeEvent("a", id, 1, 0.1);
+    }
+    storeEntry("label", WAITING_LABEL, null, 0);
+    timestampOffsetMillis = WINDOW_SECONDS * 1_000L;
+    storeEvent("a", "scans", 3, 0.3);
+    timestampOffsetMillis = 2 * WINDOW_SECONDS * 1_000L;
+    for (String id : List.of("labelled", "waiting", "scans", "label")) {
+      storeEvent("a", id, 2, 0.2);
+    }
+    storeEntry("labelled", WAITING_LABEL, null, 1);
+    for (String id : List.of("labelled", "waiting", "scans", "label")) {
+      sendLabel(id, 1);
+    }
+
+    assertThat(readOutput())
+        .containsExactly(
+            formatOutput("a", "labelled", 2, 1, 0.2),
+            formatOutput("a", "waiting", 2, 1, 0.2),
+            "a {'parcel':'scans','x':3,'late':1}",
+            "a {'parcel':'scans','x':2,'late':1}",
+            formatOutput("a", "label", 2, 1, 0.2));
+    assertStateExpires();
+    assertThat(readNonzeroCounters())
+        .containsEntry(JoinCounter.EXPIRED_EVENTS, 3L)
+        .containsEntry(JoinCounter.UNMATCHED_LABELS, 1L);
+  }
+
+  @Test
+  void givesAnEventNoPredictionOfAnotherStream() {
+    idsSpanStreams = true;
+    startJoin(1, false);
+    storeEvent("a", "p", 1, Double.NaN);
+    storeEntry("p", RESULT, "b", 0.9);
+    sendResult("a", "p", 0.1);
+    sendLabel("p", 1);
+
+    assertThat(readOutput()).containsExactly("a {'parcel':'p','x':1,'late':1}");
   }
 
   @Test
@@ -257,7 +303,7 @@ class StateMigrationTest extends TopologyFixture {
     return ByteString.copyFromUtf8("{\"parcel\":\"%s\",\"x\":%d}".formatted(id, x));
   }
 
-  /** Each entry has the next arrival time, which is also its timestamp. */
+  /** Each entry has the next arrival time, from which its timestamp is derived. */
   @SuppressWarnings("EnumOrdinal")
   private byte[] encodeEntry(Kind kind, @Nullable String stream, double value) {
     ByteArrayDataOutput output = ByteStreams.newDataOutput();
@@ -266,7 +312,7 @@ class StateMigrationTest extends TopologyFixture {
     output.writeLong(++arrivalNanos);
     output.writeDouble(value);
     RecordCodec.writeText(output, stream);
-    output.writeLong(arrivalNanos);
+    output.writeLong(arrivalNanos + timestampOffsetMillis);
     output.writeInt(0);
     return output.toByteArray();
   }
