@@ -117,6 +117,15 @@ abstract class SecondBrokerFixture extends JoinFixture {
     return Objects.requireNonNull(Futures.getUnchecked(description)).state();
   }
 
+  static void waitForTransactionMarkers(List<TopicPartition> partitions) {
+    try (var committed = createConsumer("read_committed");
+        var uncommitted = createConsumer("read_uncommitted")) {
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> committed.endOffsets(partitions).equals(uncommitted.endOffsets(partitions)));
+    }
+  }
+
   private static void waitForBrokerCount(int brokerCount) {
     await()
         .atMost(TIMEOUT)
