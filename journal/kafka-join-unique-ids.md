@@ -72,3 +72,23 @@ The disk space per waiting event was not measured again. Its JSON is stored as b
 
 The join cannot detect the reuse of an id whose earlier event it never read: the records L, R, E are also those of a label that overtook its event.
 Writing at once extends this to an event that it has not read yet. The join then stops at that event, but the wrong one is written.
+That holds for either of the two events, and for any time between them, since a backlog can contain both.
+
+## Independent review
+
+The scenarios ran on separate processes and one broker, and compared the output with their own list of expected events, or with release 0.4.0.
+
+| Scenario | Outcome |
+| --- | --- |
+| Import, cluster, export, two joins with `--match-streams`, and a second import. 21,458 shuffled records with repeats, `label_id` groups, seven forms of ids, and random keys and timestamps. Three kills, and one deleted state directory | 10,608 of 10,608 events written once, each with its label and its first prediction. The cluster returned one labelled result for each |
+| A window of 6 s, with labels in a transaction that stayed open for 20 s; late labels; conflicts; a reuse after two windows; 20 s of downtime | As documented. A late label of a `label_id` counts as `unmatched_labels`, and the manual now says so |
+| 200 ids reused after 20 s of downtime, with a window of 6 s, and the later events behind 30,000 others in their partition | **All 200 earlier events were written with the later ones' labels**, before the 200 conflicts were reported. Release 0.4.0 separated such uses by their timestamps. Only timestamps or a wait for the barrier could, and the rule excludes both. The manual had named only the opposite order |
+| Ten labels at once, each for 90,000 waiting scans; then 36, each for 50,000 | Applied without a fencing |
+| 0.4.0's state with two events of an id that are three windows apart | Both got the later label, where 0.4.0 expires the first. Fixed: the conversion applies that part of the old rule too |
+| 0.4.0's state with an event and another stream's result, under `--ids-span-streams` | The event got that prediction. Fixed: it gets none |
+| `--match-streams` added after a `label_id` had its label | A different label was no conflict, and reached the later scans. Fixed: labels and members find a group in the same way |
+| A new `label_id` that equals the id of an event in 0.4.0's state | That event gets the label. The state does not show whether it is a parcel's first scan, so this is documented |
+
+`joinsAnEventOnceAlthoughAnAbortMarkerIsLost` had been given `--skip-deleted`, because its fencing erases the transaction's outcome. No test then showed that a join process
+repairs a killed one's abort marker without that option. The test now aborts the transaction with a single request, which keeps the outcome as a timeout does, and passes no option.
+`JoinErasedOutcomeTest` has the fencing, and also requires the exit without the option.
