@@ -284,10 +284,13 @@ final class ResultFile implements ResultOutput, Closeable {
     String remedy =
         state.paths.isInDirectory()
             ? "To finish it with its rows below offset %1$d, and continue there, pass --first-offset %1$d"
-                .formatted(getCommittedOffset(subscription))
-            : "Name a new file with --output, or the subscription that wrote this one with --subscription";
+            : "Name a new file with --output, or the subscription that wrote this one with --subscription. After a restore from a backup, remove its rows from offset %d on instead";
     return new IllegalArgumentException(
         "%s does not fit subscription '%s': %s. %s"
-            .formatted(state.paths.file(), subscription.getName(), reason, remedy));
+            .formatted(
+                state.paths.file(),
+                subscription.getName(),
+                reason,
+                remedy.formatted(getCommittedOffset(subscription))));
   }
 }

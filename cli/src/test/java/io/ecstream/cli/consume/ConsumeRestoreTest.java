@@ -80,6 +80,7 @@ class ConsumeRestoreTest {
     assertThat(readFinishedRows(output)).containsExactly("0,0,0,kept,1,,0.5", "1,1,0,new,1,,0.5");
 
     assertOffsetWithoutTokenIsRefused();
+    assertOffsetAfterAnotherReadersCommitIsAccepted();
   }
 
   /** The subscription {@code grpc} is at offset 0, and offset 1 follows the restore. */
@@ -111,6 +112,15 @@ class ConsumeRestoreTest {
       assertThat(results.commitPosition(commit).getPosition()).isEqualTo(2);
     } finally {
       channel.shutdownNow();
+    }
+  }
+
+  /** The limit of the check: {@code grpc} has a commit that follows the restore. */
+  private void assertOffsetAfterAnotherReadersCommitIsAccepted() throws Exception {
+    sendEvent("skipped");
+    ClientConfig config = ClientConfigs.create(small.getCluster().getConfig());
+    try (Subscriber subscriber = Subscriber.open(config, "grpc", 3)) {
+      assertThat(subscriber.getNextOffset()).isEqualTo(3);
     }
   }
 

@@ -67,6 +67,7 @@ class ResultFileTest {
     assertRefusal(joinRows(1) + ROWS.get(3), 0, "does not have offset 1");
     assertRefusal(joinRows(4) + "4,1,1,e,14,0,0.5\n", 3, "the cluster has only 4 results");
     assertRefusal(joinRows(2).replace("0.5", "0.6") + "2,1", 0, "differs from the cluster's");
+    assertRefusal(joinRows(2).replace("'=b", "x"), 1, "remove its rows from offset 1 on");
   }
 
   private void assertRefusal(String content, int position, String expectedMessage) {
