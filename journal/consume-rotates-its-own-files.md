@@ -34,3 +34,25 @@ Committing nothing until a later sign would repeat the rows of the first, and wo
 
 **Checked on a cluster of separate processes.** `strace` killed `consume` 46 times, at each of the first `fdatasync`, `fsync`, `rename`, `pwrite64` and `write` calls on its files, while the finished files were moved away between the runs.
 Their 582 rows equalled those of an undisturbed reader. In one run each over a backlog of 3 million results, on 3 cores shared with the cluster, `--output` took 3.4 s in 0.4.0 and 3.5 s now, and a directory with 7 files took 3.8 s.
+
+## Review
+
+On a cluster of separate processes, each output was compared row by row with that of an undisturbed subscription.
+
+| Scenario | Outcome |
+| --- | --- |
+| 4 SIGKILLs and a SIGTERM each of a file and a directory, with and without a filter, during 53,860 events; finished files moved every 10 ms | Equal |
+| A second `consume` on the same file or directory; a second directory on the same subscription | Refused |
+| logrotate with `create` and with `copytruncate`, then the saved rows and `--first-offset` | Exit 1, then equal |
+| A file system of 600 KiB that fills up four times, and then grows | Exit 1, then equal |
+| Files that 0.4.0 left after a clean exit, a move and a kill | Continued, and equal |
+| A subscription created again: at an earlier offset, at a later one, with a filter | Continued and equal; refused; refused |
+| A restore, with a running, a killed and a finished `consume` | Refused, then equal after the manual's steps, but for the first case below |
+
+Three cases were wrong.
+
+- **A restore after a finished `--output` file was moved.** The next run started a new file at the restored position, with no message, so 3,000 offsets were in two files. The state file had the later commit,
+  but only the directory compared it. Both now do so before they start a file.
+- **`rm -r` of the directory during a run.** The recovery file could not be created, so the committed rows of the open file were lost, although the open state file still had them. The directory is now created again.
+- **A deleted subscription.** 50,500 rows stayed in the hidden file, and the next run only said to name another directory. The error and the manual now name that file. `consume` cannot publish it,
+  because a mistyped `--subscription` looks the same.

@@ -47,3 +47,11 @@ The stream's column may have categories. A late label that was not joined still 
 
 A column whose values are all from 38,353 to 58,440 is left out with a note, as a column of Unix times is. A real quantity in that range needs `--include`. Requiring a name such as `date` would miss `shipped` or `ETA`,
 and a missed date grows without bound, whereas a dropped quantity is named. As a `--time-column`, such numbers were read as seconds, so a delay of an hour lasted ten years; they are now refused.
+
+## Review
+
+A cluster that 0.4.0 had stored was updated from loose to exact matching and back to loose. Two files that 0.4.0 had begun, with and without ids, grew and were resumed under the later jobs.
+Each of the 5,500 rows had one result, and `replay` confirmed every bit. A change from `ab` to `AB` in a row that was sent under the exact job was refused, though without its line.
+
+A pipe that ran through the update kept the loose rule. `replay` then reported a mismatch that names `--input-epoch`, and agreed with the argument that `produce` had printed.
+`job init` left out whole and fractional date serials, and kept a price whose range only overlaps theirs.

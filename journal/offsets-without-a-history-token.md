@@ -29,3 +29,13 @@ a restore closes every connection, and a program without tokens must be able to 
 **Limit.** A commit on a connection that has opened the subscription is not verified without its token. And the second point assumes that the last commit was this program's. If the subscription was created again after the restore, or another reader has advanced it past S, only the token detects the restore.
 
 **Tests.** `LineageTest`, `test_restore.py`, and `ConsumeRestoreTest` for gRPC calls. The simulated subscribers now keep their tokens through every fault.
+
+## Review
+
+No small rule closes the limit, so the clients' manual states it, and `ConsumeRestoreTest` asserts it for a commit on an open connection and for an offset after another reader's commit.
+
+| Case | Why the cluster cannot tell |
+| --- | --- |
+| Another reader has committed past the restore | A commit does not say who made it. The requests are those of one program that crashed between a write and its commit |
+| The subscription was created again past the restore | Verifying from offset 0 until its first commit would need a new field of the subscription. It would refuse each such crash in a cluster that has ever restarted, and still miss a stored offset that is not past the position |
+| A commit on a connection that has opened the subscription | The sink has sent those results on that connection, and cannot know whether the program dropped them as already stored |

@@ -43,3 +43,12 @@ An uncaptioned subtotal or average, or a pipe's uncaptioned total, is an event.
 - A pipe's row is known to be the last only when the pipe ends, and holding each row back until the next arrives would delay a live source without bound.
 
 `TotalsRowTest.readsAnUncaptionedSubtotal` and `readsTheUncaptionedTotalOfAPipe` assert this limit, and the other tests of that class the refusals.
+
+## Review
+
+`job init` read 29 generated files. It accepted the 8 ordinary ones: a column or a title named Total, a company's name, the brand beside an id, a cumulative column, and outliers in the first and last row.
+Of the 21 with totals, it refused 18, also with blank rows or a repeated header below the total, at the end of a block of rows, and with decimal commas. The other three are outside the rules, and the manual now says so:
+an uncaptioned total with an average below it, one at both ends of a file, and the id `south TOTAL`.
+
+On a cluster, `produce` committed exactly the rows above a trailing total or a pipe's caption, and none of a file with a leading total. It resumed the corrected file, a file that was sent with `--no-totals-rows`,
+and a file with the category `Total` that 0.4.0 had sent.
