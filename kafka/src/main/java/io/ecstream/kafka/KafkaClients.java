@@ -171,10 +171,9 @@ public final class KafkaClients {
     return createConsumer(createSettings(), new ByteArrayDeserializer());
   }
 
-  /** Like {@link #createConsumer()}, but it also reads open and aborted transactions. */
+  /** Like {@link #createSeekingConsumer()}, but it also reads open and aborted transactions. */
   public Consumer<byte[], byte[]> createUncommittedConsumer() {
-    return createConsumer(
-        createSettings(), new ByteArrayDeserializer(), IsolationLevel.READ_UNCOMMITTED);
+    return createSeekingConsumer(IsolationLevel.READ_UNCOMMITTED);
   }
 
   /** Like {@link #createConsumer()}, but a value is a view of the fetched bytes, not a copy. */
@@ -201,9 +200,13 @@ public final class KafkaClients {
 
   /** Returns a consumer that seeks often. Each seek waits for the end of a pending fetch. */
   public Consumer<byte[], byte[]> createSeekingConsumer() {
+    return createSeekingConsumer(IsolationLevel.READ_COMMITTED);
+  }
+
+  private Consumer<byte[], byte[]> createSeekingConsumer(IsolationLevel isolation) {
     Map<String, Object> settings = createSettings();
     settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, SEEKING_FETCH_WAIT_MILLIS);
-    return createConsumer(settings, new ByteArrayDeserializer());
+    return createConsumer(settings, new ByteArrayDeserializer(), isolation);
   }
 
   private static <V> Consumer<byte[], V> createConsumer(

@@ -39,8 +39,13 @@ final class ParallelSender implements AutoCloseable {
     this.partitionCount = partitionCount;
   }
 
+  /** Returns the partition that Kafka's producer selects for {@code key}. */
+  static int computePartition(byte[] key, int partitionCount) {
+    return Utils.toPositive(Utils.murmur2(key)) % partitionCount;
+  }
+
   void addRecord(ProducerRecord<byte[], byte[]> record) {
-    int partition = Utils.toPositive(Utils.murmur2(record.key())) % partitionCount;
+    int partition = computePartition(record.key(), partitionCount);
     TaskChain chain = chains.get(partition / writerCount % THREAD_COUNT);
     chain.records.add(record);
     if (chain.records.size() == TASK_RECORD_COUNT) {
