@@ -40,8 +40,11 @@ The first start binds. A subscription that release 0.4.0 exported is therefore u
 
 `--migrate` needs `--subscription`. It compares the last result with the cluster's, as every start does, and writes the owner, the history token and the stable offsets.
 Its own fencing can complete a lost commit marker's damage, since it aborts the old writer's open transaction. So it reads the last stable offsets first, and checks the topic from there.
+That alone missed the usual case: the transaction times out after 60 s, which an upgrade with a full stop exceeds. It also missed a migration that was killed after its fencing.
+Storing the offsets before the fencing would have covered only the kill. The check now starts at the `AbortedSuffix` of each partition, which any later run computes again from the topic.
+The suffix assumes that the previous writer partitioned by key. One with `partitioner.ignore.keys`, which had already lost the order of a stream, can get one aborted batch repeated.
 
-A scan of the whole topic would also find commits that Kafka aborted earlier. It was rejected without a run: after a restore, an aborted result without a committed copy at its offset
+A scan of the whole topic would also find aborted commits below that suffix. It was rejected without a run: after a restore, an aborted result without a committed copy at its offset
 can have one at another offset, so the scan would write duplicates. It also needs 8 bytes of heap per retained result.
 
 `--reconcile` accepts a position without an owner, since after a restore that position cannot pass the migration's check.
@@ -61,4 +64,25 @@ restarted 0.3.0 from repeating results. The key `default` for `export:TOPIC` sta
 kafka-clients 4.4.1 was not in the Maven repository, so the repair of lost markers stays. Kafka replaces a producer id after 32,767 transactions, and no public call commits a transaction of the former id.
 A starting export would have waited behind one for ever, in the scan of `AbortedResults`. It now exits and names the tool that aborts it, after which that scan writes the results again.
 
-**Tests:** `ExportOwnerTest`, `ExportDestinationTest`, and the tests of reconciliation and of lost markers.
+## Independent check
+
+Separate processes on one loaded machine, with brokers of Kafka 4.4 and about 350 events/s. Each run compared the ids that were sent with the topic's committed results.
+
+| Run | Events | Outcome |
+| --- | --- | --- |
+| b5c4f279: two imports and two exports killed, a third export stopped; upgrade; the old programs started again beside the new ones | 19,060 | No gap, repeat or reordering in either topic |
+| 769aab3: import and export killed, a second export stopped; upgrade; `--migrate`; the old programs started again | 44,300 | The same. A start without `--migrate` and a wrong subscription were refused, and the old programs exited |
+| Another topic and a second Kafka cluster while the export was down; `--move` while it was paused | 53,920 | Both refused. The paused export exited. No gap; 837 results were in both topics |
+| `--move-from` killed between its fencing and its first commit, repeated by two processes, and one of those killed | 30,300 | The old imports exited. No gap, repeat or reordering |
+| `--move-from`, then a restore of the new cluster and `--reconcile` under load | 81,140 | Refused until the 5,245 lost events were sent again. No gap or repeat |
+
+The request for the topic id costs nothing measurable. Three alternating imports of 4 million events with 2 features, from one broker, took 24.3, 24.7 and 25.9 CPU seconds with b5c4f279, and 26.1, 24.9 and 23.1 now.
+They carried 243,000, 292,000 and 295,000 events/s, and now 255,000, 282,000 and 344,000; four shared cores limited that.
+
+| Defect found | Fix |
+| --- | --- |
+| After an update that added a feature, the import refused a record with the earlier job's features, if the stream had categories and came from the key | The stream always counts as present |
+| `kafka events` wrote the number 1067 for the exact category `01067`, which a CSV does not match | It writes the category's spelling |
+| After an upgrade from 0.3.0, `kafka events` silently omitted the 4,540 events before the upgrade | It starts at offset 0 if the import's own producer id has events |
+
+**Tests:** `ExportOwnerTest`, `ExportMigrationTest`, `ExportReconciliationTest`, `MoveTest` and `RecordFormatTest`.

@@ -9,10 +9,12 @@ import io.ecstream.kafka.format.EventRows;
 import io.ecstream.kafka.importer.ImportCursors;
 import io.ecstream.kafka.importer.ImportedRecords;
 import io.ecstream.protocol.InvalidEventException;
+import io.ecstream.protocol.v1.JobDescription;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -60,7 +62,8 @@ final class EventsCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     try (ImportedRecords records = new ImportedRecords(kafka, cursors);
         ProducerInspector inspector = new ProducerInspector(cluster)) {
-      EventRows rows = new EventRows(formatOptions.createFormat(inspector.fetchJobs()));
+      List<JobDescription> jobs = inspector.fetchJobs();
+      EventRows rows = new EventRows(formatOptions.createFormat(jobs), jobs);
       Files.createDirectories(outputDirectory);
       for (int partition = 0; partition < records.getPartitionCount(); partition++) {
         writePartition(records, partition, rows);

@@ -137,6 +137,9 @@ class ImportTest extends KafkaFixture {
     runSuccessfully(listImportArguments("--until-end"));
 
     assertThat(listEventIds(exportRemainingResults())).containsExactly(0L, 1L, 2L);
+    String outputOption = "--output-directory=" + directory.resolve(inputTopic);
+    assertThat(runSuccessfully(listArguments("events", inputTopic, outputOption)).errors())
+        .contains("3 events written");
   }
 
   @Test

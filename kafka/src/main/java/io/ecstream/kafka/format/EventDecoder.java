@@ -63,6 +63,7 @@ public final class EventDecoder {
     }
     JsonFields.requireId(fields, names);
     String stream = fields.stream != null ? fields.stream : decodeKey(key);
+    fields.presentFields.set(STREAM); // An earlier job can have had the stream as a feature.
     if (names.getStreamFeatureField() != FieldNames.UNKNOWN) {
       fields.setText(names.getStreamFeatureField(), stream);
       fields.presentFields.set(names.getStreamFeatureField());

@@ -1,10 +1,14 @@
 package io.ecstream.kafka.format;
 
 import com.fasterxml.jackson.core.JsonToken;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.ecstream.client.Event;
+import io.ecstream.config.fields.FeatureColumn;
 import io.ecstream.config.fields.FieldNames;
 import io.ecstream.core.model.LabelValues;
 import io.ecstream.protocol.InvalidEventException;
+import io.ecstream.protocol.v1.JobDescription;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -18,9 +22,18 @@ public final class EventRows {
   private final FieldNames names;
   private final EventDecoder decoder;
 
-  public EventRows(EventFormat format) {
+  /** The text columns of each field, starting with that of the current job. */
+  private final ListMultimap<Integer, FeatureColumn> textColumnsByField =
+      ArrayListMultimap.create();
+
+  /** {@code jobs} are those of {@code format}, and the last is the current one. */
+  public EventRows(EventFormat format, List<JobDescription> jobs) {
     this.names = format.names();
     this.decoder = new EventDecoder(format, _ -> {});
+    jobs.reversed().stream()
+        .flatMap(job -> FeatureColumn.listColumns(job).stream())
+        .filter(FeatureColumn::isCategorical)
+        .forEach(column -> textColumnsByField.put(names.findField(column.getName()), column));
   }
 
   public List<String> listColumnNames() {
@@ -43,7 +56,8 @@ public final class EventRows {
                   // A weight always has a decimal point, which tells a reader the decimal mark.
                   case FieldNames.SAMPLE_WEIGHT -> formatNumber(event.sampleWeight());
                   case FieldNames.SERVED_PREDICTION -> formatNumber(event.servedPrediction());
-                  default -> indexes[field] < 0 ? "" : formatFeature(values.get(indexes[field]));
+                  default ->
+                      indexes[field] < 0 ? "" : formatFeature(field, values.get(indexes[field]));
                 })
         .toList();
   }
@@ -62,8 +76,22 @@ public final class EventRows {
     return label == 1 ? words.positive() : words.negative();
   }
 
-  private static String formatFeature(JsonValue value) {
-    return value.token() == JsonToken.VALUE_NULL ? "" : value.text();
+  /** A number or a boolean matches a category by value, so a CSV needs that category's spelling. */
+  private String formatFeature(int field, JsonValue value) {
+    if (value.token() == JsonToken.VALUE_NULL) {
+      return "";
+    }
+    for (FeatureColumn column : textColumnsByField.get(field)) {
+      try {
+        String text = value.convertToCategory(column);
+        if (text != null && column.hasCategory(text)) {
+          return text;
+        }
+      } catch (InvalidEventException _) {
+        // The value is invalid under this earlier job, so the import read it under another one.
+      }
+    }
+    return value.text();
   }
 
   private static String formatNumber(double number) {

@@ -55,10 +55,16 @@ public final class ImportCursors implements AutoCloseable {
         .toList();
   }
 
-  /** Returns the offset at which the import started in each partition, or 0 if that is unknown. */
+  /**
+   * Returns the offset at which the import started in each partition. That is 0 if its own producer
+   * id has events: those precede the origin, and their import always started at the earliest
+   * record.
+   */
   List<Long> fetchStartOffsets(int partitionCount) throws InterruptedException {
+    CommittedState state = inspector.fetchState(producerId);
     TopicPosition start =
-        ImportOrigin.parseCursor(inspector.fetchState(producerId).cursor())
+        ImportOrigin.parseCursor(state.cursor())
+            .filter(_ -> state.committedSequence() == 0)
             .map(origin -> loadPosition(origin.startCursor()))
             .orElseGet(() -> new TopicPosition(topic.getTopicId()));
     return IntStream.range(0, partitionCount)

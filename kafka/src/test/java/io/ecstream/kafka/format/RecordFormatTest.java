@@ -55,6 +55,21 @@ class RecordFormatTest {
   }
 
   @Test
+  void writesANumberOrABooleanAsTheCategoryOfTheNewestJobThatHasItsValue() {
+    List<JobDescription> jobs =
+        Stream.of("01067, 0123, 123", "'True', 00123")
+            .map("features: [{name: zip, match: exact, categories: [%s]}]"::formatted)
+            .map(jobFile -> JobDescriptions.describeJob(JobFile.parseText(jobFile)))
+            .toList();
+    EventRows rows = new EventRows(new EventFormat(new FieldNames(jobs), false, false), jobs);
+
+    assertThat(Stream.of("true", "123", "1067", "\"1067\"", "5", "null"))
+        .map(zip -> "{\"event_id\": 1, \"zip\": %s}".formatted(zip).getBytes(UTF_8))
+        .map(value -> rows.convertRecord(null, value).getLast())
+        .containsExactly("True", "00123", "01067", "1067", "5", "");
+  }
+
+  @Test
   void takesTheCategoryOfTheStreamFromTheKey() {
     EventDecoder decoder = createTextDecoder("features: [{name: stream, categories: [ulm, kiel]}]");
 
@@ -63,6 +78,22 @@ class RecordFormatTest {
                 .decodeEvent("kiel".getBytes(UTF_8), "{\"event_id\": 1}".getBytes(UTF_8))
                 .features())
         .containsExactly(0, 1);
+  }
+
+  @Test
+  void acceptsTheFeaturesOfAnEarlierJobThatTakesACategoryFromTheKey() {
+    List<JobDescription> jobs =
+        Stream.of("{name: x}", "{name: x}, {name: y}")
+            .map("features: [{name: stream, categories: [kiel]}, %s]"::formatted)
+            .map(jobFile -> JobDescriptions.describeJob(JobFile.parseText(jobFile)))
+            .toList();
+    EventDecoder decoder =
+        new EventDecoder(new EventFormat(new FieldNames(jobs), false, false), _ -> {});
+    byte[] value = "{\"event_id\": 1, \"x\": 2}".getBytes(UTF_8);
+
+    assertThat(decoder.decodeEvent("kiel".getBytes(UTF_8), value).features())
+        .startsWith(1, 2)
+        .hasSize(3);
   }
 
   private static EventDecoder createTextDecoder(String jobFile) {
