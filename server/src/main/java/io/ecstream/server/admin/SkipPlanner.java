@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>It has no labels, or nothing that survives depends on it: it does not train.
- *   <li>Something depends on it, and a later model survives: the chain resumes with that model.
+ *   <li>Something depends on it, and a later model survives: the chain resumes with that model. The
+ *       model of an import or a rollback always survives, since its entry has it.
  *   <li>Something depends on it, and no later model survives: the chain resumes after the last
  *       survivor, with the coefficients from before the loss and an unused version number.
  * </ul>
@@ -92,21 +93,38 @@ final class SkipPlanner {
   private long markUntilResumption(long firstBatch) {
     Map.Entry<Long, ByteString> model = findResumptionModel(firstBatch);
     long endBatch = model == null ? survey.getFixedEndBatch() : model.getKey();
+    long lostUpdateCount = 0;
     for (long batch = firstBatch; batch < endBatch; batch++) {
-      markEntry(order.getBatch(batch));
+      OrderedBatch entry = order.getBatch(batch);
+      markEntry(entry);
+      if (replacesModel(entry) && (model == null || batch + 1 < endBatch)) {
+        // Only the version depends on the earlier updates, each of which added 1.
+        addVersionIncrement(entry, lostUpdateCount);
+        outcome.setMinReplayOffset(entry.getFirstOffset());
+        return batch + 1;
+      }
+      lostUpdateCount += entry.getLabelledCount() > 0 ? 1 : 0;
     }
     OrderedBatch last = order.getBatch(endBatch - 1);
     long endOffset = last.getFirstOffset() + last.getEventCount();
     if (model == null) {
       // Each entry adds at most 1 to the version.
-      EntrySkip.Builder first = getMark(order.getBatch(firstBatch));
-      first.setVersionIncrement(first.getVersionIncrement() + endBatch - firstBatch + 1);
+      addVersionIncrement(order.getBatch(firstBatch), endBatch - firstBatch + 1);
       recordChangedModel(endOffset);
     } else {
       getMark(last).setNextModel(model.getValue());
     }
     outcome.setMinReplayOffset(endOffset);
     return endBatch;
+  }
+
+  private static boolean replacesModel(OrderedBatch entry) {
+    return entry.hasImportedModel() || !entry.getRestoredModel().isEmpty();
+  }
+
+  private void addVersionIncrement(OrderedBatch entry, long increment) {
+    EntrySkip.Builder mark = getMark(entry);
+    mark.setVersionIncrement(mark.getVersionIncrement() + increment);
   }
 
   /** Prefers the last model that the consecutive lost entries reach, since none depends on it. */

@@ -4,10 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.config.NodeRole;
 import io.ecstream.core.plan.Plan;
-import io.ecstream.protocol.v1.Coefficients;
-import io.ecstream.protocol.v1.ImportModelRequest;
-import io.ecstream.protocol.v1.ImportModelResponse;
-import io.ecstream.server.sink.SinkRole;
+import io.ecstream.protocol.v1.ChangeKind;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.SinkPairState;
 import java.time.Duration;
@@ -22,10 +19,15 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Seeded losses of input, each followed by a skip, restarts and the return of an earlier disk. */
 final class SkipLostScenarioTest {
-  private static final int SEED_COUNT = Integer.getInteger("skip.seed.count", 32);
-  private static final int IMPORT_COUNT = 20;
+  private static final int SEED_COUNT = Integer.getInteger("skip.seed.count", 48);
+  private static final int CHANGE_COUNT = 20;
   private static final List<Loss> LOSSES = List.of(Loss.values());
   private static final List<Plan> PLANS = List.of(Plan.values());
+  private static final List<List<ChangeKind>> CHANGE_KINDS =
+      List.of(
+          List.of(),
+          List.of(ChangeKind.CHANGE_KIND_IMPORT),
+          List.of(ChangeKind.CHANGE_KIND_ROLLBACK, ChangeKind.CHANGE_KIND_JOB_UPDATE));
 
   private enum Loss {
     /** The holders are destroyed while a backlog waits for the processors. */
@@ -51,8 +53,10 @@ final class SkipLostScenarioTest {
     LossRun run = new LossRun(seed, plan, random.nextInt(2, 4), random.nextInt(1, 4));
     SkipChecker checker = new SkipChecker(run);
     RecordingSubscriber running = new RecordingSubscriber(run.cluster, LossRun.SUBSCRIPTION);
-    if (seed / (LOSSES.size() * PLANS.size()) % 2 == 1) {
-      importModels(run.cluster, 1);
+    List<ChangeKind> changeKinds =
+        CHANGE_KINDS.get(seed / (LOSSES.size() * PLANS.size()) % CHANGE_KINDS.size());
+    if (!changeKinds.isEmpty()) {
+      sendChanges(run.cluster, changeKinds, 1);
     }
     run.runForMillis(random.nextLong(500));
 
@@ -89,26 +93,12 @@ final class SkipLostScenarioTest {
     assertThat(run.listMembers()).allMatch(node -> node.payloadTracker.isEmpty());
   }
 
-  /** Puts changes among the lost entries. Calls to a sink that is down are not repeated. */
-  private static void importModels(SimulatedCluster cluster, int importToken) {
-    ImportModelRequest request =
-        ImportModelRequest.newBuilder()
-            .setImportToken(importToken)
-            .setCoefficients(
-                Coefficients.newBuilder()
-                    .addAllWeights(
-                        cluster
-                            .random
-                            .doubles(cluster.config.job().getFeatureCount())
-                            .boxed()
-                            .toList()))
-            .build();
-    ClientCall<ImportModelResponse> call =
-        new ClientCall<>(cluster, cluster.pickNode(NodeRole.SINK), _ -> {}, _ -> {});
-    call.sendToServer(SinkRole.class, role -> role.getChangeRequests().importModel(request, call));
-    if (importToken < IMPORT_COUNT) {
+  /** Puts changes of each of the {@code kinds} in turn among the lost entries. */
+  private static void sendChanges(SimulatedCluster cluster, List<ChangeKind> kinds, int token) {
+    ModelChanges.sendChange(cluster, kinds.get(token % kinds.size()), token);
+    if (token < CHANGE_COUNT) {
       cluster.scheduler.schedule(
-          cluster.random.nextLong(300_000_000), () -> importModels(cluster, importToken + 1));
+          cluster.random.nextLong(300_000_000), () -> sendChanges(cluster, kinds, token + 1));
     }
   }
 
