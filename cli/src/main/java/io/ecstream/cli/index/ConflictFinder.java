@@ -15,10 +15,11 @@ import org.jspecify.annotations.Nullable;
  * has committed its row, by the cursor's token     COMMITTED
  * has a running process that may commit it         RUNNING
  * has committed rows that the index lacks          UNVERIFIED
- * is deleted, and the entry's run ended normally   COMMITTED
- * is deleted, and that run was killed              UNVERIFIED
+ * is deleted, and the entry's run was killed       UNVERIFIED
  * otherwise                                        does not count
  * </pre>
+ *
+ * <p>A deleted producer id has no cursor, so the progress at the end of its last run is used.
  */
 final class ConflictFinder {
   /**
@@ -49,14 +50,14 @@ final class ConflictFinder {
       viewsByProducer.put(producerId, view);
     }
     Map<Integer, Long> committedEnds = view.committedEnds();
-    if (view.isDeleted()) {
-      return reservation.isSettled() ? Status.COMMITTED : Status.UNVERIFIED;
-    } else if (committedEnds == null) {
+    if (committedEnds == null) {
       return Status.UNVERIFIED;
     } else if (entry.row() < committedEnds.getOrDefault(reservation.number(), 0L)) {
       return Status.COMMITTED;
     } else if (reservation.isSettled()) {
       return null;
+    } else if (view.isDeleted()) {
+      return Status.UNVERIFIED;
     } else if (view.isRunning()) {
       return Status.RUNNING;
     }
@@ -80,10 +81,12 @@ final class ConflictFinder {
   }
 
   private ProducerView createView(
-      String producerId, @Nullable InputProgress progress, boolean isRunning) {
+      String producerId, @Nullable InputProgress progress, boolean isRunning)
+      throws InterruptedException {
+    InputProgress committed = progress == null ? states.fetchFinalProgress(producerId) : progress;
     return new ProducerView(
         progress == null,
-        progress == null ? null : index.findCommittedEnds(producerId, progress),
+        committed == null ? null : index.findCommittedEnds(producerId, committed),
         isRunning);
   }
 }

@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,20 +56,28 @@ public final class IndexSession implements Closeable {
   }
 
   /**
-   * Returns the producer ids that have no reservation up to their row count, without a call to the
-   * cluster.
+   * Returns those of {@code inputIds} whose committed rows the index may lack. It calls the cluster
+   * only for an input that has a reservation and no final progress, such as a running one.
+   *
+   * @param finalProgresses returns the progress at which the last run of an input ended, or null
    */
-  public List<String> listAbsentInputs(Map<String, Long> rowCountsByInput)
+  public List<String> listAbsentInputs(
+      List<String> inputIds, Function<String, @Nullable InputProgress> finalProgresses)
       throws IOException, InterruptedException {
     return index.callLocked(
-        () ->
-            rowCountsByInput.entrySet().stream()
-                .filter(
-                    input ->
-                        index.listReservations(input.getKey()).stream()
-                            .noneMatch(reservation -> reservation.endRow() >= input.getValue()))
-                .map(Map.Entry::getKey)
-                .toList());
+        () -> {
+          List<String> absentIds = new ArrayList<>();
+          for (String inputId : inputIds) {
+            InputProgress progress = finalProgresses.apply(inputId);
+            if (progress == null && !index.listReservations(inputId).isEmpty()) {
+              progress = states.fetchProgress(inputId);
+            }
+            if (progress == null || index.findCommittedEnds(inputId, progress) == null) {
+              absentIds.add(inputId);
+            }
+          }
+          return absentIds;
+        });
   }
 
   /** Adds rows from the start of the input, which may turn out to be the committed ones. */

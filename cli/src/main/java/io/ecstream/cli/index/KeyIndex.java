@@ -166,7 +166,8 @@ final class KeyIndex implements Closeable {
 
   /**
    * Settles the reservations of {@code producerId} whose processes have ended, at {@code progress},
-   * which must have been read after those were fenced.
+   * which must have been read after those were fenced. A settled one keeps its rows, because the
+   * restore of a newer backup can make them committed again.
    */
   void settleFencedReservations(String producerId, InputProgress progress) throws IOException {
     Map<Integer, Long> endsByNumber = findCommittedEnds(producerId, progress);
@@ -174,7 +175,7 @@ final class KeyIndex implements Closeable {
       return;
     }
     for (Reservation reservation : listReservations(producerId)) {
-      if (!isRunning(reservation)) {
+      if (!reservation.isSettled() && !isRunning(reservation)) {
         storeReservation(
             reservation.settleAtRow(endsByNumber.getOrDefault(reservation.number(), 0L)));
       }

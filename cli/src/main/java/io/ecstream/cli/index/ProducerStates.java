@@ -7,6 +7,9 @@ public interface ProducerStates {
   /** Returns null if {@code producerId} is deleted and may not be reused. */
   @Nullable InputProgress fetchProgress(String producerId) throws InterruptedException;
 
+  /** Returns the progress at which the last run of {@code producerId} ended, if it is recorded. */
+  @Nullable InputProgress fetchFinalProgress(String producerId) throws InterruptedException;
+
   /** Ensures that no request that was sent under {@code producerId} is committed later. */
   void fenceProducer(String producerId) throws InterruptedException;
 }

@@ -11,9 +11,7 @@ import io.grpc.Status;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Covers the inputs that the local index lacks: names them, refuses a row that is the first or last
@@ -42,7 +40,7 @@ final class BoundaryCheck {
     this.producerId = producerId;
     this.errors = errors;
     pages = new BoundaryPages(registry);
-    Map<String, Long> rowCountsByInput = new LinkedHashMap<>();
+    List<String> otherIds = new ArrayList<>();
     pages
         .getBoundariesByProducer()
         .forEach(
@@ -51,10 +49,10 @@ final class BoundaryCheck {
                 var target = boundaries.hasKeyHashes() ? boundariesByKey : boundariesByFields;
                 target.put(boundaries.firstHash(), new Boundary(inputId, 0));
                 target.put(boundaries.lastHash(), new Boundary(inputId, boundaries.rowCount() - 1));
-                rowCountsByInput.put(inputId, boundaries.rowCount());
+                otherIds.add(inputId);
               }
             });
-    absentInputs = session.listAbsentInputs(rowCountsByInput);
+    absentInputs = session.listAbsentInputs(otherIds, pages::getFinalProgress);
   }
 
   /** Names the newest inputs that have committed events which the index lacks. */
@@ -81,6 +79,12 @@ final class BoundaryCheck {
       checkRow(inputName, row, boundariesByKey, row.key().high());
       checkRow(inputName, row, boundariesByFields, row.fieldsHash());
     }
+  }
+
+  /** Returns whether a run of this input has started and not ended, so that it may still send. */
+  boolean hasUnfinishedRun() {
+    Boundaries boundaries = pages.getBoundariesByProducer().get(producerId);
+    return boundaries != null && boundaries.hasKeyHashes() && boundaries.finalProgress() == null;
   }
 
   void commitBoundaries(Boundaries boundaries) throws InterruptedException {

@@ -3,6 +3,7 @@ package io.ecstream.cli.produce;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
+import io.ecstream.cli.index.InputProgress;
 import io.ecstream.client.Producer;
 import io.ecstream.client.ProducerInspector.CommittedState;
 import java.io.DataInputStream;
@@ -11,6 +12,8 @@ import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first and last event of each input that has ids, by its producer id. They are stored in the
@@ -21,10 +24,21 @@ final class BoundaryPages {
   /**
    * @param hasKeyHashes whether the hashes are the first 64 bits of the keys. Those of format
    *     versions 13 and 14 are from {@link EventChecksums#hashEvents}
+   * @param finalProgress that of the cursor when the last run ended; null while it runs, after a
+   *     kill, and in those format versions
    */
-  record Boundaries(long rowCount, long firstHash, long lastHash, boolean hasKeyHashes) {}
+  record Boundaries(
+      long rowCount,
+      long firstHash,
+      long lastHash,
+      boolean hasKeyHashes,
+      @Nullable InputProgress finalProgress) {}
 
   private static final int FORMAT_VERSION = 16;
+
+  /** The stored form of a null final progress. */
+  private static final InputProgress NO_PROGRESS = new InputProgress(-1, 0);
+
   private static final String PAGE_ID_PREFIX = InputRegistry.ID_PREFIX + "ranges-";
 
   /** Format versions 13 and 14 have this many first and last hashes, padded with zeros. */
@@ -66,6 +80,11 @@ final class BoundaryPages {
     return boundariesByProducer;
   }
 
+  @Nullable InputProgress getFinalProgress(String producerId) {
+    Boundaries boundaries = boundariesByProducer.get(producerId);
+    return boundaries == null ? null : boundaries.finalProgress();
+  }
+
   /** Adds or replaces the entry of {@code producerId}. It replaces one on an earlier page. */
   void commitBoundaries(String producerId, Boundaries boundaries) throws InterruptedException {
     for (int pageIndex = pageIndexesByProducer.getOrDefault(producerId, openPageIndex);
@@ -102,6 +121,9 @@ final class BoundaryPages {
           output.writeLong(entry.rowCount());
           output.writeLong(entry.firstHash());
           output.writeLong(entry.lastHash());
+          InputProgress progress = Objects.requireNonNullElse(entry.finalProgress(), NO_PROGRESS);
+          output.writeLong(progress.rowCount());
+          output.writeLong(progress.token());
         });
     ByteString cursor = ByteString.copyFrom(output.toByteArray());
     return cursor.size() <= Producer.MAX_CURSOR_BYTES ? cursor : page.cursor();
@@ -118,7 +140,7 @@ final class BoundaryPages {
         entries.put(
             input.readUTF(),
             version == FORMAT_VERSION
-                ? new Boundaries(input.readLong(), input.readLong(), input.readLong(), true)
+                ? readEntry(input)
                 : readEarlierEntry(input));
         input.skipNBytes(EARLIER_SUFFIX_BYTES.getOrDefault(version, 0));
       }
@@ -129,6 +151,15 @@ final class BoundaryPages {
     return entries;
   }
 
+  private static Boundaries readEntry(DataInputStream input) throws IOException {
+    long rowCount = input.readLong();
+    long firstHash = input.readLong();
+    long lastHash = input.readLong();
+    InputProgress progress = new InputProgress(input.readLong(), input.readLong());
+    return new Boundaries(
+        rowCount, firstHash, lastHash, true, progress.equals(NO_PROGRESS) ? null : progress);
+  }
+
   private static Boundaries readEarlierEntry(DataInputStream input) throws IOException {
     long rowCount = input.readLong();
     long[] hashes = new long[2 * EARLIER_HASH_COUNT];
@@ -136,6 +167,6 @@ final class BoundaryPages {
       hashes[index] = input.readLong();
     }
     int lastIndex = EARLIER_HASH_COUNT + Math.clamp(rowCount, 1, EARLIER_HASH_COUNT) - 1;
-    return new Boundaries(rowCount, hashes[0], hashes[lastIndex], false);
+    return new Boundaries(rowCount, hashes[0], hashes[lastIndex], false, null);
   }
 }

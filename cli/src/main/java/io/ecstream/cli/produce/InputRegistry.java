@@ -81,6 +81,11 @@ record InputRegistry(ClientConfig config, ProducerInspector inspector) implement
   }
 
   @Override
+  public @Nullable InputProgress fetchFinalProgress(String producerId) throws InterruptedException {
+    return new BoundaryPages(this).getFinalProgress(producerId);
+  }
+
+  @Override
   public void fenceProducer(String producerId) throws InterruptedException {
     Producer.open(config, producerId).close();
   }

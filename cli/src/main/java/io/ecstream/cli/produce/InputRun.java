@@ -61,7 +61,7 @@ record InputRun(
     if (isUnchanged && !position.hasLaterRows()) {
       commitInput(firstEvent);
       settings.errors().println("Nothing to send: every event of the input is already committed.");
-      keyCheck.commitBoundaries();
+      keyCheck.finishEmptyRun();
       printReplayOptions(state);
       return position.getEventCount();
     }
@@ -144,7 +144,6 @@ record InputRun(
               ? "Nothing was sent"
               : "The first %d events are committed".formatted(position.getEventCount()));
     }
-    keyCheck.commitBoundaries();
     return position.getEventCount();
   }
 

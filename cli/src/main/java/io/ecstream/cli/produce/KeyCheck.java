@@ -41,6 +41,6 @@ interface KeyCheck {
   /** Called once every request of the run is acknowledged. */
   default void finishRun(InputProgress latest) throws IOException, InterruptedException {}
 
-  /** Records the first and last event of the input in the cluster. */
-  default void commitBoundaries() throws InterruptedException {}
+  /** Called instead of {@link #startRun} and the later steps if every row is committed. */
+  default void finishEmptyRun() throws InterruptedException {}
 }

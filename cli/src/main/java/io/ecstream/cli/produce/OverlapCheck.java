@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the keys of one input with those of the other inputs, and adds them to the index. A file
@@ -116,7 +117,7 @@ final class OverlapCheck implements KeyCheck {
           }
         });
     checkBatch();
-    commitBoundaries();
+    commitBoundaries(null);
   }
 
   @Override
@@ -132,7 +133,7 @@ final class OverlapCheck implements KeyCheck {
     addRows(layout, events, firstIndex, lines);
     checkBatch();
     if (!isBoundaryCommitted) {
-      commitBoundaries();
+      commitBoundaries(null);
     }
     BitSet skippedRows = new BitSet();
     for (int row = 0; skippedCount > 0 && row < Columns.countEvents(events); row++) {
@@ -146,6 +147,7 @@ final class OverlapCheck implements KeyCheck {
   @Override
   public void finishRun(InputProgress latest) throws IOException, InterruptedException {
     session.finishRun(latest.rowCount());
+    commitBoundaries(latest);
     if (skippedCount > 0) {
       errors.printf(
           Locale.ROOT,
@@ -156,9 +158,13 @@ final class OverlapCheck implements KeyCheck {
   }
 
   @Override
-  public void commitBoundaries() throws InterruptedException {
+  public void finishEmptyRun() throws InterruptedException {
+    commitBoundaries(boundaryCheck.hasUnfinishedRun() ? null : progress);
+  }
+
+  private void commitBoundaries(@Nullable InputProgress finalProgress) throws InterruptedException {
     if (rowCount > 0) {
-      boundaryCheck.commitBoundaries(new Boundaries(rowCount, firstKey, lastKey, true));
+      boundaryCheck.commitBoundaries(new Boundaries(rowCount, firstKey, lastKey, true, finalProgress));
       isBoundaryCommitted = true;
     }
   }
@@ -231,7 +237,7 @@ final class OverlapCheck implements KeyCheck {
           case RUNNING ->
               "A running produce is sending that event. Once it has ended, pass --skip-committed to send only the other rows";
           case UNVERIFIED ->
-              "It is unknown whether that event is committed, because that producer id was deleted after an incomplete run, or continued on another machine. To index its input, run produce on it here";
+              "It is unknown whether that event is committed, because this index lacks rows that another machine sent under that producer id, or the id was deleted and the end of its last run is not recorded. Unless it was deleted, run produce on its input here to index it";
         };
     throw new OverlapException(
         inputName,

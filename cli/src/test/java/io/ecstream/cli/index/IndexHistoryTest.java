@@ -149,6 +149,11 @@ class IndexHistoryTest implements ProducerStates {
   }
 
   @Override
+  public InputProgress fetchFinalProgress(String producerId) {
+    throw new AssertionError("these histories delete no producer id");
+  }
+
+  @Override
   public void fenceProducer(String producerId) {
     for (int count = random.nextInt(3); count > 0; count--) {
       commitRequest();

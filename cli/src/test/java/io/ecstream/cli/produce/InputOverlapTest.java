@@ -145,6 +145,31 @@ class InputOverlapTest {
   }
 
   @Test
+  void namesAnInputWhoseRunWasKilledHereAndContinuedOnAnotherMachine() throws Exception {
+    long firstCount = cluster.countEvents();
+    Path input = writeRange("failover", 0, 100_000);
+    try (JavaProcess _ =
+        JavaProcess.startCommand(directory.resolve("log"), "produce", config, "--rate=100", input)) {
+      await().atMost(Duration.ofMinutes(2)).until(() -> cluster.countEvents() > firstCount + 2);
+    }
+    Path grown = writeRange("failover", 0, 100_010);
+    String producerId = produceAndFindId(grown, getOtherMachine());
+
+    assertThat(runSuccessfully("produce", config, writeRange("failover-2", 0, 1)).errors())
+        .contains("only their first and last events are compared: '" + producerId);
+    runSuccessfully("produce", config, grown);
+    assertThat(runSuccessfully("produce", config, writeRange("failover-3", 0, 1)).errors())
+        .doesNotContain(producerId);
+  }
+
+  @Test
+  void skipsTheRowsOfADeletedProducerId() throws IOException {
+    runSuccessfully("producer", "delete", config, produceAndFindId(writeRange("deleted", 0, 3)));
+    runSuccessfully("produce", config, SKIP, writeRange("deleted", 1, 5));
+    assertThat(consumeEventIds()).containsExactly(0L, 1L, 2L, 3L, 4L);
+  }
+
+  @Test
   void freesKeysOnlyIfTheirProducerIdMayBeReused() throws IOException {
     String producerId = produceAndFindId(writeRange("reuse", 0, 10));
     Path window = writeRange("reuse", 5, 8);
