@@ -49,7 +49,8 @@ record InputCursor(
     ByteString textIdHash,
     ByteString idsHash,
     InputProgress progress,
-    List<EpochStart> epochStarts) {
+    List<EpochStart> epochStarts,
+    boolean hasEarlierFormat) {
   /** The features epochs and column names of an {@link InputLayout}, and its added features. */
   record ColumnState(int hashedEpoch, int sentEpoch, int namesHash, ByteString addedFeaturesHash) {}
 
@@ -96,7 +97,8 @@ record InputCursor(
           cursor,
           NO_IDS_HASH,
           new InputProgress(sequence, 0),
-          List.of());
+          List.of(),
+          false);
     }
     ByteBuffer fields = cursor.asReadOnlyByteBuffer().slice();
     int version = fields.get();
@@ -131,7 +133,7 @@ record InputCursor(
       epochStarts.add(new EpochStart(columns == null ? 0 : columns.sentEpoch(), 0));
     }
     return new InputCursor(
-        emptyRows, prefixHash, checksums, columns, textIdHash, idsHash, progress, epochStarts);
+        emptyRows, prefixHash, checksums, columns, textIdHash, idsHash, progress, epochStarts, version != FORMAT_VERSION);
   }
 
   /** Returns the current format, for a producer id at {@code sequence}. No field may be absent. */

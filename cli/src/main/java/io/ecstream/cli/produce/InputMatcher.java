@@ -28,6 +28,11 @@ record InputMatcher(EventCsvReader reader, boolean skipsChangedRows, boolean isN
       return InputCursor.parseCursor(state);
     }
 
+    /** Returns whether the input has ids, and an earlier release read it with the same names. */
+    boolean lacksIdsHash() {
+      return layout.hasIdColumn() && parseCursor().hasEarlierFormat() && !hasOtherColumnNames();
+    }
+
     boolean hasOtherColumnNames() {
       InputCursor.ColumnState columns = parseCursor().columns();
       return columns != null && columns.namesHash() != layout.hashColumnNames();
@@ -112,6 +117,10 @@ record InputMatcher(EventCsvReader reader, boolean skipsChangedRows, boolean isN
               + ". Nothing was sent. To send only the rows that no input has committed, pass --skip-committed with a regular file, on a machine whose index has that producer's input";
     } else if (!hasAllRows) {
       difference = "it has only %d. Nothing was sent".formatted(position.getEventCount());
+    } else if (!isNamed && mayHaveMovedRows(position, state)) {
+      difference =
+          "%s, and the cursor of an earlier release does not show whether rows were inserted, removed or moved. Nothing was sent. To send only the rows that are not committed, run produce here on the input as it was sent, and then on this one, as a regular file, with --skip-committed. If only values were corrected, pass --skip-committed --producer-id %s"
+              .formatted(describeDifference(position, state), state.producerId());
     } else if (skipsChangedRows) {
       return false;
     } else {
@@ -123,6 +132,12 @@ record InputMatcher(EventCsvReader reader, boolean skipsChangedRows, boolean isN
         "%s does not start with the %d events that producer '%s' has committed: %s. To send all of it as new events, such as a new file at the same path or the late labels of sent events, pass an unused --producer-id"
             .formatted(
                 reader.getInputName(), cursor.getRowCount(), state.producerId(), difference));
+  }
+
+  /** Returns whether rows with ids have changed, and the cursor has no hash of the ids alone. */
+  private static boolean mayHaveMovedRows(InputPosition position, CommittedState state) {
+    Candidate candidate = new Candidate(position.layout, state);
+    return candidate.lacksIdsHash() && !position.matchesValues(candidate.parseCursor());
   }
 
   private Optional<Candidate> findLongestPrefix(

@@ -251,7 +251,8 @@ final class InputPosition {
         hashTextIds(),
         layout.hasIdColumn() ? digest.computeIdsHash() : InputCursor.NO_IDS_HASH,
         new InputProgress(getEventCount(), token),
-        epochStarts);
+        epochStarts,
+        false);
   }
 
   /** Returns whether {@code cursor} describes exactly the taken events. */

@@ -63,12 +63,12 @@ record ProducerSelector(InputRegistry registry, InputMatcher matcher, Path index
     return Optional.of(new Candidate(layout, registry.inspector().fetchState(producerId)));
   }
 
-  /** Returns whether the ids of each candidate are known to differ, and its keys are indexed. */
+  /** Returns whether each candidate was sent with this id column, and its keys are indexed. */
   private boolean canSkipByKeys(List<Candidate> candidates)
       throws IOException, InterruptedException {
     for (Candidate candidate : candidates) {
       String producerId = candidate.state().producerId();
-      if (!candidate.layout().canCompareIds(candidate.parseCursor())) {
+      if (!candidate.layout().canCompareIds(candidate.parseCursor()) && !candidate.lacksIdsHash()) {
         return false;
       }
       try (IndexSession session = new IndexSession(indexDirectory, registry, producerId)) {

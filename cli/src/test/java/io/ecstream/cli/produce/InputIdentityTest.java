@@ -230,12 +230,26 @@ class InputIdentityTest {
   }
 
   @Test
+  void skipsByKeyIfARowWasInsertedUnderTheCursorOfAnEarlierRelease() throws Exception {
+    String sentRows = "event_id,x,y\n971,1,1\n973,1,1\n974,1,1\n";
+    String editedRows = sentRows.replace("973,", "972,1,1\n973,") + "975,1,1\n";
+    Path input = Files.writeString(commitAsEarlierRelease(sentRows), editedRows);
+    assertThat(runForFailure("produce", config, "--skip-committed", input))
+        .contains("does not show whether rows were inserted", "Nothing was sent");
+
+    runSuccessfully("produce", config, Files.writeString(input, sentRows));
+    runSuccessfully("produce", config, "--skip-committed", Files.writeString(input, editedRows));
+
+    assertThat(listEventIds()).containsExactly(971L, 973L, 974L, 972L, 975L);
+  }
+
+  @Test
   void refusesTheIdTotalOnlyAfterTheCommittedRows() throws Exception {
     // This release cannot commit that id, so the row is skipped by count.
     String rows = "event_id,x,y\n981,1,1\n982,1,1\n";
     Path input = commitAsEarlierRelease(rows + "T,2,2\n");
     rows += "Total,2,2\n983,1,1\n";
-    runSuccessfully("produce", config, "--skip-committed", Files.writeString(input, rows));
+    runSuccessfully("produce", config, "--skip-committed", findAdvisedId(Files.writeString(input, rows)), input);
 
     assertThat(
             runForFailure(
@@ -496,6 +510,12 @@ class InputIdentityTest {
       producer.commitCursor(ByteString.copyFrom(cursor));
     }
     return input;
+  }
+
+  /** Returns the option --producer-id that the refusal of {@code input} advises. */
+  private String findAdvisedId(Path input) {
+    return runForFailure("produce", config, "--skip-committed", input)
+        .replaceFirst("(?s).*--producer-id (csv-\\w+).*", "--producer-id=$1");
   }
 
   private List<Long> listEventIds() {
