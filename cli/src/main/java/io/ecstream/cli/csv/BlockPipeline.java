@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,12 @@ public final class BlockPipeline<T> implements AutoCloseable {
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
+  }
+
+  /** Returns whether {@link #takeBlock} would return at once, without a failure. */
+  boolean hasConvertedBlock() {
+    CompletableFuture<Optional<T>> next = peekedBlock == null ? queue.peek() : peekedBlock;
+    return next != null && next.state() == Future.State.SUCCESS;
   }
 
   /** Like {@link #takeBlock}, but consumes nothing, and returns null instead of a failure. */

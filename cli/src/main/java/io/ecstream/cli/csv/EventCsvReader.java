@@ -209,20 +209,7 @@ public final class EventCsvReader implements Closeable {
    *     empty values directly before it are not, since they are no events if it is removed
    */
   public @Nullable EventColumns readEvents() throws InterruptedException {
-    if (blocks == null) {
-      blocks = new BlockPipeline<>(this::readRowBlock, parser::parseBlock);
-    }
-    while (failure == null && needsNextBlock()) {
-      try {
-        ParsedBlock block = blocks.takeBlock();
-        if (block == null) {
-          break;
-        }
-        addPendingBlock(block, blocks);
-      } catch (CsvException e) {
-        failure = e;
-      }
-    }
+    loadPendingBlocks(/* waitsForInput= */ true);
     PendingBlock next = pendingBlocks.poll();
     if (failure != null && (next == null || next.startIndex() >= sequencer.getNonemptyEndIndex())) {
       throw failure;
@@ -240,6 +227,29 @@ public final class EventCsvReader implements Closeable {
     epochSeconds =
         Arrays.copyOf(next.epochSeconds(), Math.min(eventCount, next.epochSeconds().length));
     return Columns.sliceEvents(next.events(), 0, eventCount);
+  }
+
+  /** Returns whether {@link #readEvents} would return events without waiting for a pipe. */
+  public boolean hasArrivedEvents() throws InterruptedException {
+    loadPendingBlocks(/* waitsForInput= */ false);
+    return failure == null && !needsNextBlock();
+  }
+
+  private void loadPendingBlocks(boolean waitsForInput) throws InterruptedException {
+    if (blocks == null) {
+      blocks = new BlockPipeline<>(this::readRowBlock, parser::parseBlock);
+    }
+    while (failure == null && needsNextBlock() && (waitsForInput || blocks.hasConvertedBlock())) {
+      try {
+        ParsedBlock block = blocks.takeBlock();
+        if (block == null) {
+          break;
+        }
+        addPendingBlock(block, blocks);
+      } catch (CsvException e) {
+        failure = e;
+      }
+    }
   }
 
   /**

@@ -139,9 +139,7 @@ final class BoundaryPages {
       while (input.available() > 0) {
         entries.put(
             input.readUTF(),
-            version == FORMAT_VERSION
-                ? readEntry(input)
-                : readEarlierEntry(input));
+            version == FORMAT_VERSION ? readEntry(input) : readEarlierEntry(input));
         input.skipNBytes(EARLIER_SUFFIX_BYTES.getOrDefault(version, 0));
       }
     } catch (IOException e) {

@@ -133,7 +133,15 @@ record InputCursor(
       epochStarts.add(new EpochStart(columns == null ? 0 : columns.sentEpoch(), 0));
     }
     return new InputCursor(
-        emptyRows, prefixHash, checksums, columns, textIdHash, idsHash, progress, epochStarts, version != FORMAT_VERSION);
+        emptyRows,
+        prefixHash,
+        checksums,
+        columns,
+        textIdHash,
+        idsHash,
+        progress,
+        epochStarts,
+        version != FORMAT_VERSION);
   }
 
   /** Returns the current format, for a producer id at {@code sequence}. No field may be absent. */

@@ -35,6 +35,9 @@ final class InputPosition {
   private static final long MAX_READ_AHEAD_BYTES =
       Math.min(512 << 20, Runtime.getRuntime().maxMemory() / 8);
 
+  /** Bounds the heap for a pipe, and the delay of the first of the requests that share a sync. */
+  private static final int MAX_ARRIVED_BLOCKS = 32;
+
   final InputLayout layout;
 
   private final EventCsvReader reader;
@@ -150,6 +153,23 @@ final class InputPosition {
       }
     } catch (CsvException _) {
       // loadEvents throws it again after the events before it are taken.
+    }
+  }
+
+  /**
+   * Passes the loaded events of a pipe to {@code visitor}, and then the later ones that have
+   * arrived, without taking them. It does nothing while events of an earlier call are not loaded.
+   */
+  void visitArrivedEvents(BlockVisitor visitor) throws IOException, InterruptedException {
+    if (reader.isRegularFile() || !laterBlocks.isEmpty()) {
+      return;
+    }
+    visitor.visitBlock(peekEvents(loadEvents()), getEventCount(), this::getLine);
+    long index = getEventCount() + loadEvents();
+    while (laterBlocks.size() < MAX_ARRIVED_BLOCKS && reader.hasArrivedEvents()) {
+      Block block = Objects.requireNonNull(readBlock(reader));
+      laterBlocks.add(block);
+      index = visitSendableEvents(reader, block, index, visitor);
     }
   }
 

@@ -210,7 +210,7 @@ record InputRun(
 
   private void printReplayOptions(CommittedState latest) {
     InputCursor cursor = InputCursor.parseCursor(latest);
-    String inputName = matcher.reader().getInputName();
+    String inputName = matcher.reader().isRegularFile() ? matcher.reader().getInputName() : "FILE";
     if (cursor.epochStarts().size() > 1) {
       settings
           .errors()

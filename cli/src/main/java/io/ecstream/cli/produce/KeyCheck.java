@@ -4,7 +4,6 @@ import io.ecstream.cli.index.InputProgress;
 import io.ecstream.protocol.v1.EventColumns;
 import java.io.IOException;
 import java.util.BitSet;
-import java.util.function.IntToLongFunction;
 
 /**
  * The steps of one run at which its keys are compared with other inputs, in their order. The
@@ -31,9 +30,11 @@ interface KeyCheck {
   /** Called once the producer id is open, and the rows of {@code latest} are skipped. */
   default void recordOpening(InputProgress latest) throws IOException, InterruptedException {}
 
-  /** Checks {@code events} unless {@link #checkFile} has, and returns those not to send. */
-  default BitSet findSkippedRows(
-      InputLayout layout, EventColumns events, long firstIndex, IntToLongFunction lines)
+  /**
+   * Checks the next {@code eventCount} loaded events of {@code position}, unless an earlier call
+   * has, and returns those not to send.
+   */
+  default BitSet findSkippedRows(InputPosition position, int eventCount)
       throws IOException, InterruptedException {
     return new BitSet();
   }

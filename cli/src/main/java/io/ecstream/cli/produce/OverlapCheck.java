@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Compares the keys of one input with those of the other inputs, and adds them to the index. A file
  * is checked to its end before anything is sent. The rows of a pipe, and those that a file gains
- * later, are checked as they are taken.
+ * later, are checked as they are taken. Those of a pipe that have arrived together share one sync.
  */
 final class OverlapCheck implements KeyCheck {
   /** What happens to a row whose key another input has. */
@@ -127,16 +127,20 @@ final class OverlapCheck implements KeyCheck {
   }
 
   @Override
-  public BitSet findSkippedRows(
-      InputLayout layout, EventColumns events, long firstIndex, IntToLongFunction lines)
+  public BitSet findSkippedRows(InputPosition position, int eventCount)
       throws IOException, InterruptedException {
-    addRows(layout, events, firstIndex, lines);
+    long firstIndex = position.getEventCount();
+    if (firstIndex + eventCount > checkedEnd) {
+      position.visitArrivedEvents(
+          (events, index, lines) -> addRows(position.layout, events, index, lines));
+      addRows(position.layout, position.peekEvents(eventCount), firstIndex, position::getLine);
+    }
     checkBatch();
     if (!isBoundaryCommitted) {
       commitBoundaries(null);
     }
     BitSet skippedRows = new BitSet();
-    for (int row = 0; skippedCount > 0 && row < Columns.countEvents(events); row++) {
+    for (int row = 0; skippedCount > 0 && row < eventCount; row++) {
       BitSet page = skippedRowsByPage.get((firstIndex + row) / SKIP_PAGE_ROW_COUNT);
       skippedRows.set(
           row, page != null && page.get((int) ((firstIndex + row) % SKIP_PAGE_ROW_COUNT)));
@@ -164,7 +168,8 @@ final class OverlapCheck implements KeyCheck {
 
   private void commitBoundaries(@Nullable InputProgress finalProgress) throws InterruptedException {
     if (rowCount > 0) {
-      boundaryCheck.commitBoundaries(new Boundaries(rowCount, firstKey, lastKey, true, finalProgress));
+      boundaryCheck.commitBoundaries(
+          new Boundaries(rowCount, firstKey, lastKey, true, finalProgress));
       isBoundaryCommitted = true;
     }
   }

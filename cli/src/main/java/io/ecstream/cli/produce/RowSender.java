@@ -125,12 +125,7 @@ final class RowSender {
       }
       BitSet skippedRows;
       try {
-        skippedRows =
-            keyCheck.findSkippedRows(
-                position.layout,
-                position.peekEvents(rowCount),
-                position.getEventCount(),
-                position::getLine);
+        skippedRows = keyCheck.findSkippedRows(position, rowCount);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

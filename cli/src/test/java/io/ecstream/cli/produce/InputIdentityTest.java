@@ -249,7 +249,12 @@ class InputIdentityTest {
     String rows = "event_id,x,y\n981,1,1\n982,1,1\n";
     Path input = commitAsEarlierRelease(rows + "T,2,2\n");
     rows += "Total,2,2\n983,1,1\n";
-    runSuccessfully("produce", config, "--skip-committed", findAdvisedId(Files.writeString(input, rows)), input);
+    runSuccessfully(
+        "produce",
+        config,
+        "--skip-committed",
+        findAdvisedId(Files.writeString(input, rows)),
+        input);
 
     assertThat(
             runForFailure(

@@ -149,7 +149,8 @@ class InputOverlapTest {
     long firstCount = cluster.countEvents();
     Path input = writeRange("failover", 0, 100_000);
     try (JavaProcess _ =
-        JavaProcess.startCommand(directory.resolve("log"), "produce", config, "--rate=100", input)) {
+        JavaProcess.startCommand(
+            directory.resolve("log"), "produce", config, "--rate=100", input)) {
       await().atMost(Duration.ofMinutes(2)).until(() -> cluster.countEvents() > firstCount + 2);
     }
     Path grown = writeRange("failover", 0, 100_010);
@@ -213,6 +214,23 @@ class InputOverlapTest {
     }
     assertThat(log).content().contains("line 4", "The first 2 events are committed");
     assertThat(consumeEventIds()).containsExactly(1L, 2L, 5L, 6L, 7L);
+  }
+
+  @Test
+  void sendsEveryArrivedRowOfAnOpenPipeButTheCommittedOnes() throws Exception {
+    runSuccessfully("produce", config, writeInput("burst", IntStream.of(7, 25_000, 49_999)));
+    long expectedCount = cluster.countEvents() + 49_997;
+    try (JavaProcess produce =
+        JavaProcess.startCommand(directory.resolve("log"), "produce", config, SKIP, "-")) {
+      try (Writer input = produce.process().outputWriter(UTF_8)) {
+        input.append(Files.readString(writeRange("burst", 0, 50_000))).append(",,,\n\n").flush();
+        await().atMost(Duration.ofMinutes(2)).until(() -> cluster.countEvents() == expectedCount);
+      }
+      assertThat(produce.process().waitFor()).isZero();
+    }
+    assertThat(runForFailure("produce", config, writeRange("burst", 40_000, 40_001)))
+        .contains("event number 40001");
+    assertThat(consumeEventIds()).hasSize(50_000).doesNotHaveDuplicates();
   }
 
   @Test
