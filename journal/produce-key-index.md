@@ -65,3 +65,30 @@ With a heap of 256 MiB, the index alone took 6 inputs of 10 million keys, at 2.8
 
 `IndexHistoryTest` runs 40 seeded histories against a model of the cluster. One history on real processes had 7 overlapping inputs as files and pipes,
 3 parallel runs, 11 kills and a restore: its 27,455 keys each had one result, and `replay --skip-committed` agreed.
+
+## Checked on real processes
+
+On a 2+1 cluster, the ids of the results were compared with those of the inputs. These gave each id once: grown, copied, compressed, shortened and overlapping files, pipes, three
+parallel overlapping runs, a kill followed by a job update, a file that 0.4.0 had partly sent, and a missing home directory. A cut last value and a home directory that cannot be created were named. Three cases were wrong:
+
+| Case | Result | Fix |
+| --- | --- | --- |
+| 0.4.0 sent the ids 1, 3, 4. The file then had 1 to 5, with `--skip-committed` | 2 was lost and 4 repeated, because that cursor has no hash of the ids and the rows were skipped by count | An indexed input is skipped by keys, and any other needs `--producer-id`. Accepting a single changed row would be wrong: an insertion before the last row looks like one |
+| Restore an older backup, send other rows, restore a newer backup, send an excerpt | 3 rows were repeated, and no input was named | A settled reservation keeps its rows |
+| Restore, delete the producer id, send an overlap with `--skip-committed` | 2 rows were lost, because every finished run of a deleted id counted as committed | The boundaries have the progress at which the last run ended. It is restored with the cluster, and stands for the deleted cursor |
+
+That progress also says exactly whether the index lacks an input. Before, any reservation that was long enough counted, so an input whose run was killed here and continued
+elsewhere was not named. One call to the cluster per input would do too, but each run would make thousands. The cost is one more write of a page per run.
+
+A killed run still drops its uncommitted rows when it is settled; otherwise a crash loop would add a large file's keys at each start. A newer backup can have those rows, and the input is then named as absent.
+
+In a profile of the flights through a pipe, the sync of each request had five times the samples of any other method. The requests that have already arrived, up to 32 more, now share one.
+The runs alternated on 3 cores of a machine whose load average was 100 to 200, so only the figures of one round compare:
+
+| Pipe | Wall seconds | User CPU seconds |
+| --- | --- | --- |
+| 0.4.0 | 17.1, 14.0, 6.9 | 9.8, 9.4, 8.1 |
+| One sync per request | 21.5, 21.3, 11.8 | 13.7, 12.9, 12.4 |
+| One sync for the arrived requests | 18.2, 19.3, 9.6 | 12.7, 12.6, 11.3 |
+
+A file's profile has no such cause: sorting, hashing the keys and the check for totals each have about 5% of the samples.

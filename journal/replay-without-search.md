@@ -30,3 +30,10 @@ Files without ids that were sent at the same time have equal keys in no listed o
 
 A handler that only printed a line failed with a second `OutOfMemoryError`, because its first execution loads classes. It now runs once at the start, and releases a reserve.
 `System.exit` then printed a line of its own, so standard error is closed first.
+
+## Checked on real processes
+
+A 2+1 cluster took 37,056 events from 11 inputs: overlapping files and a pipe, three parallel runs, a file that 0.4.0 had partly sent, and a run that was killed and
+resumed after a job update. `replay` agreed with the printed `--skip-committed` and `--input-epoch`. It exited 1 for a missing first, middle or last result, a repeated one, no results,
+an altered probability, id, label, stream or model version, and a result inside `--skipped-offsets`. With `--partial` it accepted only the missing last result.
+It also found the row that `produce` [repeated under a cursor of 0.4.0](produce-key-index.md#checked-on-real-processes). No defect of `replay` was found; `--model` was not part of this run.
