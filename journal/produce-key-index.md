@@ -92,3 +92,6 @@ The runs alternated on 3 cores of a machine whose load average was 100 to 200, s
 | One sync for the arrived requests | 18.2, 19.3, 9.6 | 12.7, 12.6, 11.3 |
 
 A file's profile has no such cause: sorting, hashing the keys and the check for totals each have about 5% of the samples.
+
+64 variants of a sent file, as spreadsheets and other tools save it, went through `produce` and `replay`. 33 were recognized as that file, with nothing to send and agreeing bits.
+Two had an empty or absent stream column and were sent as other events. The others sent nothing: they had no rows, or were refused with a line, for an invalid value or as an overlap with a changed stream or value.
