@@ -60,7 +60,10 @@ final class Clients implements AutoCloseable {
     checker = new ResultChecker(workload, MAX_PRODUCER_COUNT, start, violations);
     subscriber =
         new RecordingSubscriber(
-            new CommittingSubscriber(Subscriber.open(clientConfig, SUBSCRIPTION)), checker, clock);
+            new CommittingSubscriber(Subscriber.open(clientConfig, SUBSCRIPTION)),
+            checker,
+            schedule,
+            clock);
   }
 
   void startSteadyLoad() throws InterruptedException {

@@ -8,18 +8,25 @@ import io.ecstream.bench.measure.Timeline;
 import io.ecstream.verify.check.ResultChecker;
 import io.ecstream.verify.history.ResultHistory;
 import io.ecstream.verify.workload.EventIds;
+import io.ecstream.verify.workload.SendSchedule;
 import java.util.concurrent.ExecutionException;
 
 /** The main subscriber, which reads, checks and records every result of the run. */
 final class RecordingSubscriber implements AutoCloseable {
   private final CommittingSubscriber subscriber;
   private final ResultChecker checker;
+  private final SendSchedule schedule;
   private final Timeline timeline;
   private final ResultReceiver receiver = new ResultReceiver();
   private final ResultHistory history = new ResultHistory();
   private final TaskGroup tasks = new TaskGroup();
 
-  RecordingSubscriber(CommittingSubscriber subscriber, ResultChecker checker, RunClock clock) {
+  RecordingSubscriber(
+      CommittingSubscriber subscriber,
+      ResultChecker checker,
+      SendSchedule schedule,
+      RunClock clock) {
+    this.schedule = schedule;
     this.subscriber = subscriber;
     this.checker = checker;
     timeline = new Timeline(clock.getNanos());
@@ -53,6 +60,22 @@ final class RecordingSubscriber implements AutoCloseable {
   private void recordReceipt(ResultReceiver.Receipt receipt) {
     checker.checkBatch(receipt.batch());
     timeline.recordArrival(receipt.timeNanos(), Long.MIN_VALUE);
-    history.addBatch(receipt.batch(), EventIds.readEventIds(receipt.batch()));
+    long[] eventIds = EventIds.readEventIds(receipt.batch());
+    recordLatencies(receipt.timeNanos(), eventIds);
+    history.addBatch(receipt.batch(), eventIds);
+  }
+
+  /** A steady producer's consecutive events count with the latency of the first of them. */
+  private void recordLatencies(long receiptNanos, long[] eventIds) {
+    int start = 0;
+    while (start < eventIds.length) {
+      int end = EventIds.findConsecutiveEnd(eventIds, start, eventIds.length);
+      int producer = EventIds.getProducer(eventIds[start]);
+      if (producer < schedule.getProducerCount()) {
+        long sendNanos = schedule.getSendNanos(producer, EventIds.getSequence(eventIds[start]));
+        timeline.recordLatency(receiptNanos - sendNanos, end - start);
+      }
+      start = end;
+    }
   }
 }

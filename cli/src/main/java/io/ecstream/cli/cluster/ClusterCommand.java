@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
       StartCommand.class,
       StatusCommand.class,
       ResizeCommand.class,
+      FinalizeUpgradeCommand.class,
       StopCommand.class,
       InitCommand.class,
       FormatCommand.class,

@@ -116,7 +116,7 @@ public final class UpgradeRequests {
         .findFirst()
         .map(
             ids ->
-                Status.FAILED_PRECONDITION.withDescription(
+                Status.OUT_OF_RANGE.withDescription(
                     "nothing was changed: the processors %s do not support cluster version %d, and their group tolerates only %d failed; upgrade them first"
                         .formatted(String.join(", ", ids), target, config.parityPieceCount())));
   }

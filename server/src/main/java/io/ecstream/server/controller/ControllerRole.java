@@ -7,6 +7,7 @@ import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.server.consensus.Consensus;
 import io.ecstream.server.metadata.MetadataState;
+import io.ecstream.server.metadata.VersionReporter;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.runtime.Role;
@@ -17,6 +18,7 @@ import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.Pong;
 import io.ecstream.server.wire.Proposal;
+import io.ecstream.server.wire.Propose;
 import io.ecstream.server.wire.RemovalNotice;
 import io.ecstream.server.wire.StartSegment;
 import io.ecstream.server.wire.WitnessList;
@@ -38,6 +40,7 @@ public final class ControllerRole implements Role {
   private final ReleaseRule releaseRule = new ReleaseRule();
   private final ProposalTail tail = new ProposalTail(MAX_TAIL_BYTES);
   private final FollowerSet followers;
+  private final VersionReporter versionReporter;
   private MetadataState state = new MetadataState();
 
   /** The token of the last segment that this process has proposed, or 0. */
@@ -53,6 +56,7 @@ public final class ControllerRole implements Role {
             .filter(nodeId -> !nodeId.equals(environment.getNodeId()))
             .toList();
     router = new ProposalRouter(consensus, environment.getNetwork(), peerIds);
+    versionReporter = new VersionReporter(environment.getNodeId(), this::submitOwnProposal);
     followers =
         new FollowerSet(
             config,
@@ -112,6 +116,7 @@ public final class ControllerRole implements Role {
       followers.recordQuorum();
       HistoryPosition applied = getAppliedPosition();
       long nowNanos = environment.getNanoTime();
+      versionReporter.poll(state, nowNanos);
       boolean isLeader = consensus.isLeader();
       followers
           .getFollowers()
@@ -135,6 +140,13 @@ public final class ControllerRole implements Role {
     return state.getMembers().getMembership().getRemovedIdsList();
   }
 
+  private void submitOwnProposal(ByteString proposal) {
+    router.routeProposal(
+        environment.getNodeId(),
+        Propose.newBuilder().setProposal(proposal).build(),
+        environment.getNanoTime());
+  }
+
   private void recordWitness(String nodeId, WitnessReport report) {
     followers.recordWitnessList(report.getWitnessList());
     releaseRule.recordReport(nodeId, report);
@@ -150,6 +162,7 @@ public final class ControllerRole implements Role {
     public void applyEntry(ByteString entry) {
       state.applyProposal(entry);
       state.verifyDefinition(jobFingerprint);
+      environment.getNetwork().raiseClusterVersion(state.getClusterVersion());
       tail.appendProposal(entry, state.getHistoryHash());
       followers.followMembership(state.getMembers().getMembership(), state.getAppliedCount());
     }
@@ -164,6 +177,7 @@ public final class ControllerRole implements Role {
       state =
           MetadataState.fromSnapshot(Protobufs.parseMessage(MetadataSnapshot.parser(), snapshot));
       state.verifyDefinition(jobFingerprint);
+      environment.getNetwork().raiseClusterVersion(state.getClusterVersion());
       tail.restartAt(state.getAppliedCount(), state.getHistoryHash());
       followers.followMembership(state.getMembers().getMembership(), state.getAppliedCount());
       followers.getFollowers().forEach(MetadataFollower::discardSnapshot);

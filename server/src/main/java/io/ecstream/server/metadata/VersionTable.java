@@ -141,7 +141,7 @@ public final class VersionTable {
     return problems.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            Status.FAILED_PRECONDITION.withDescription(
+            Status.OUT_OF_RANGE.withDescription(
                 "nothing was changed: cluster version %d needs every controller, source and sink to run a release that supports it, but %s"
                     .formatted(target, String.join(", ", problems))));
   }

@@ -179,7 +179,7 @@ class VersionTableTest {
   }
 
   private void assertRefused(String expectedProblem) {
-    assertFailure(finalizeVersion(NEXT), Status.Code.FAILED_PRECONDITION, "but " + expectedProblem);
+    assertFailure(finalizeVersion(NEXT), Status.Code.OUT_OF_RANGE, "but " + expectedProblem);
     assertThat(driver.state.getClusterVersion()).isEqualTo(CURRENT);
     // The refusal has ended the check.
     assertFailure(finalizeVersion(NEXT), Status.Code.UNAVAILABLE, "repeat the call");
