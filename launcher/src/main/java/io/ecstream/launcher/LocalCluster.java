@@ -117,6 +117,37 @@ public final class LocalCluster {
     return listControllers().stream().filter(node -> !NodeMain.hasLogDirectory(node)).toList();
   }
 
+  /**
+   * Lets one start of the other controllers on this machine proceed without {@code lostId}.
+   *
+   * @return the controllers that have received the declaration
+   * @throws IOException if {@code lostId} runs, or no other controller has its log here
+   */
+  public List<NodeConfig> declareLost(String lostId) throws IOException {
+    if (config.getNode(lostId).role() != NodeRole.CONTROLLER) {
+      throw new ConfigException(
+          lostId
+              + " is not a controller; remove a lost source or sink with 'ecstream cluster resize'");
+    }
+    if (getNodes(List.of(lostId)).getFirst().isRunning()) {
+      throw new IOException(
+          lostId
+              + " is running, so it cannot be declared lost; the other controllers need only reach it");
+    }
+    List<NodeConfig> receivers =
+        listControllers().stream()
+            .filter(node -> !node.id().equals(lostId) && NodeMain.hasLogDirectory(node))
+            .toList();
+    if (receivers.isEmpty()) {
+      throw new IOException(
+          "no other controller has its data_directory on this machine; run this command on their hosts");
+    }
+    for (NodeConfig receiver : receivers) {
+      NodeMain.declareLost(receiver, lostId);
+    }
+    return receivers;
+  }
+
   /** Returns the URL of the first sink's dashboard. */
   public String getDashboardUrl() {
     return MonitoringClient.formatUrl(config, config.getNodes(NodeRole.SINK).getFirst(), "/");

@@ -92,13 +92,23 @@ record LocalNode(ClusterDirectory directory, NodeConfig config, MonitoringClient
    */
   Optional<String> describeListener() {
     HostPort address = HostPort.parse(config.address());
-    try (Socket socket = new Socket(Proxy.NO_PROXY)) {
-      socket.connect(new InetSocketAddress(address.host(), address.port()), CONNECT_TIMEOUT_MS);
+    try {
+      probeAddress();
       return Optional.of("%s: a process listens on %s".formatted(getId(), address));
     } catch (ConnectException refusal) {
       return Optional.empty();
     } catch (IOException e) {
       return Optional.of("%s: cannot check %s (%s)".formatted(getId(), address, e));
+    }
+  }
+
+  /** Returns whether the node has a process here, or its address accepts connections. */
+  boolean isRunning() {
+    try {
+      probeAddress();
+      return true;
+    } catch (IOException unreachable) {
+      return findProcess().isPresent();
     }
   }
 
@@ -124,6 +134,13 @@ record LocalNode(ClusterDirectory directory, NodeConfig config, MonitoringClient
               .formatted(
                   nodeIds.stream().filter(id -> !knownIds.contains(id)).toList(),
                   directory.path()));
+    }
+  }
+
+  private void probeAddress() throws IOException {
+    HostPort address = HostPort.parse(config.address());
+    try (Socket socket = new Socket(Proxy.NO_PROXY)) {
+      socket.connect(new InetSocketAddress(address.host(), address.port()), CONNECT_TIMEOUT_MS);
     }
   }
 

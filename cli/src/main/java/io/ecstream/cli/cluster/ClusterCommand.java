@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
       InitCommand.class,
       FormatCommand.class,
       ReplaceHostCommand.class,
+      DeclareLostCommand.class,
       SkipLostCommand.class,
       CertificatesCommand.class
     })

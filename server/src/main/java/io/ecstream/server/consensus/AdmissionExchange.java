@@ -88,6 +88,16 @@ final class AdmissionExchange {
     return rule.findRefusal();
   }
 
+  void declareLost(String controllerId) {
+    if (isAdmitted) {
+      LOGGER.info("Ignoring that {} is declared lost: this controller is admitted", controllerId);
+    } else if (rule.declareLost(controllerId)) {
+      LOGGER.warn("{} is declared lost, so this start does not wait for it", controllerId);
+    } else {
+      LOGGER.warn("Ignoring that {} is declared lost: it answers", controllerId);
+    }
+  }
+
   void recordWitness(String nodeId, WitnessReport report) {
     long nowNanos = environment.getNanoTime();
     if (report.getFenceTerm() > witnessedFenceTerm) {

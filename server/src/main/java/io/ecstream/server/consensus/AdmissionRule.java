@@ -1,5 +1,6 @@
 package io.ecstream.server.consensus;
 
+import com.google.common.base.Preconditions;
 import com.google.common.collect.Maps;
 import io.ecstream.server.runtime.Histories;
 import io.ecstream.server.runtime.Witnesses;
@@ -40,6 +41,9 @@ import org.jspecify.annotations.Nullable;
  * In all cases the most up-to-date log must start with the highest witnessed position. No timeout
  * replaces any of these reports.
  *
+ * <p>A controller that the operator has {@linkplain #declareLost declared lost} counts as a blank
+ * disk in the third case. Its log may still exist, so the floor then requires a fence.
+ *
  * <p>If no reporting controller has an entry, a floor would create a new cluster. That requires a
  * majority of formatted disks, because unmounted volumes and wrong paths are empty too.
  *
@@ -76,6 +80,9 @@ final class AdmissionRule {
   private boolean isFloorFromWitnesses;
   private boolean isFirstStart;
 
+  /** The controller that is declared lost, and has not reported since. */
+  private @Nullable String lostId;
+
   AdmissionRule(
       String nodeId, List<String> controllerIds, WitnessList initialWitnesses, long startNanos) {
     this.nodeId = nodeId;
@@ -103,6 +110,24 @@ final class AdmissionRule {
     }
   }
 
+  /**
+   * Counts the disk of the peer {@code controllerId} as blank until that controller reports.
+   *
+   * @return false, without any effect, if it has a current report
+   */
+  boolean declareLost(String controllerId) {
+    Preconditions.checkArgument(
+        controllerIds.contains(controllerId) && !controllerId.equals(nodeId),
+        "%s is no peer of %s",
+        controllerId,
+        nodeId);
+    if (reports.containsKey(controllerId)) {
+      return false;
+    }
+    lostId = controllerId;
+    return true;
+  }
+
   /** Returns whether running witnesses have had time to report entries that two disks have lost. */
   boolean isQueryAllowed(long nowNanos) {
     return getReporterIds().containsAll(listWitnessIds())
@@ -120,6 +145,9 @@ final class AdmissionRule {
 
   /** Records the reply of any controller, this one included, and evaluates the rule. */
   void recordReply(String controllerId, StatusQuery reply, long nowNanos) {
+    if (controllerId.equals(lostId)) {
+      lostId = null;
+    }
     reports.put(controllerId, new Report(controllerId, reply, nowNanos));
     reports
         .values()
@@ -130,7 +158,7 @@ final class AdmissionRule {
         best.reply().getStatus().getHasWitnessedHistory()
             && !lacksFormattedMajority()
             && ((hasMajority() && canOmitWitnesses(best.reply()))
-                || (hasAllControllers() && findObjection(best).isEmpty()));
+                || (isEveryDiskKnown() && findObjection(best).isEmpty()));
     isFirstStart = isVerified && hasAllControllers() && best.getPosition().index() == 0;
     // Otherwise a controller that was never admitted would count as a lost disk.
     if (!isVerified || (isFirstStart && countBlankDisks() > 0)) {
@@ -210,7 +238,7 @@ final class AdmissionRule {
     }
     List<String> unresponsiveIds =
         controllerIds.stream().filter(id -> !reports.containsKey(id)).toList();
-    if (unresponsiveIds.isEmpty()) {
+    if (isEveryDiskKnown()) {
       Report best = findBestReport();
       if (streamStatuses().noneMatch(RaftStatus::getHasWitnessedHistory)) {
         return "no controller has the %d entries that sources and sinks have seen; restore a newer data_directory"
@@ -229,7 +257,7 @@ final class AdmissionRule {
     }
     description += ", with an empty data_directory if theirs is lost";
     return hasMajority()
-        ? "%s. Sources and sinks cannot substitute, because %s are unreachable or have restarted"
+        ? "%s, or if its disk is gone and it cannot be started, run 'ecstream cluster declare-lost'. Sources and sinks cannot substitute, because %s are unreachable or have restarted"
             .formatted(description, listMissingWitnessIds())
         : description;
   }
@@ -276,6 +304,16 @@ final class AdmissionRule {
 
   private boolean hasAllControllers() {
     return reports.size() == controllerIds.size();
+  }
+
+  /**
+   * Returns whether each controller reports or is declared lost. A declaration forms no cluster.
+   */
+  private boolean isEveryDiskKnown() {
+    return hasAllControllers()
+        || (lostId != null
+            && reports.size() == controllerIds.size() - 1
+            && findBestReport().getPosition().index() > 0);
   }
 
   /** Every log at the highest position can be elected, so a refuted one of those is returned. */
@@ -352,7 +390,7 @@ final class AdmissionRule {
   }
 
   private long countBlankDisks() {
-    return streamStatuses().filter(RaftStatus::getIsBlank).count();
+    return streamStatuses().filter(RaftStatus::getIsBlank).count() + (lostId == null ? 0 : 1);
   }
 
   private boolean canOmitWitnesses(StatusQuery query) {

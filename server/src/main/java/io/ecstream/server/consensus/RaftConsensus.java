@@ -78,6 +78,14 @@ public class RaftConsensus implements Consensus {
     log.requestSnapshotWrite();
   }
 
+  /**
+   * Lets a pending admission proceed without the peer {@code controllerId}, whose disk the operator
+   * has declared lost. Has no effect if that peer answers, or on any later admission.
+   */
+  public void declareLost(String controllerId) {
+    getAdmission().declareLost(controllerId);
+  }
+
   @Override
   public boolean isLeader() {
     return core.isLeader(environment.getNanoTime());

@@ -74,6 +74,9 @@ final class NodeAssembly {
     preparation.join();
     ControllerRole controller = new ControllerRole(environment, config, consensus);
     process.startRole(controller, controller::listRemovedIds, Map.of());
+    new LossDeclarations(node)
+        .startWatching(
+            config, node.id(), lostId -> environment.execute(() -> consensus.declareLost(lostId)));
   }
 
   private void startSource(Path configFile) {

@@ -64,6 +64,11 @@ public final class NodeMain {
         controllers.stream().map(NodeConfig::dataDirectory).toList(), clusterId);
   }
 
+  /** Tells the running process of {@code controller}, or else its next, that a peer is lost. */
+  public static void declareLost(NodeConfig controller, String lostId) throws IOException {
+    new LossDeclarations(controller).writeDeclaration(lostId);
+  }
+
   public static void main(String[] arguments) {
     if (arguments.length != 2) {
       System.err.println("usage: NodeMain CONFIG_FILE NODE_ID");

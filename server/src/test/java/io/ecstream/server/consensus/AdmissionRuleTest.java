@@ -35,6 +35,34 @@ class AdmissionRuleTest {
   }
 
   @Test
+  void refusesTheDeclarationOfAControllerThatAnswers() {
+    recordRestartedWitnesses();
+    recordStatus("second", createStatus(4, 4, 90), 0);
+
+    assertThat(rule.declareLost("second")).isFalse();
+
+    recordStatus("self", createStatus(4, 4, 80), LATER_NANOS);
+    recordStatus("first", createStatus(4, 4, 80), LATER_NANOS);
+    assertThat(rule.getFloor()).isEmpty();
+    assertThat(rule.describeWait()).contains("[second] do not answer", "cluster declare-lost");
+    assertThat(rule.declareLost("second")).isTrue();
+    recordStatus("first", createStatus(4, 4, 80), LATER_NANOS);
+    assertThat(rule.isCaughtUp()).isTrue();
+  }
+
+  @Test
+  void discardsTheDeclarationOfAControllerThatAnswersLater() {
+    recordRestartedWitnesses();
+    assertThat(rule.declareLost("second")).isTrue();
+
+    recordStatus("second", createStatus(4, 4, 90), 0);
+
+    recordStatus("self", createStatus(4, 4, 80), LATER_NANOS);
+    recordStatus("first", createStatus(4, 4, 80), LATER_NANOS);
+    assertThat(rule.getFloor()).isEmpty();
+  }
+
+  @Test
   void takesTheHighestTermAndTheMostUpToDateLog() {
     recordRestartedWitnesses();
     recordStatus("self", EMPTY, 0);

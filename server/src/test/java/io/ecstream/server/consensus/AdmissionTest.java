@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.ecstream.server.simulation.SimulatedDisk;
 import io.ecstream.server.wire.RaftLogRecord;
-import io.ecstream.testing.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -277,12 +276,74 @@ class AdmissionTest {
   }
 
   @Test
-  @ExpectedFailure("restarted witnesses cannot show that two logs have every commit")
-  void resumesWithTwoControllersAfterAPowerLoss() {
+  void resumesWithTwoControllersAfterAPowerLossOnceTheThirdIsDeclaredLost() {
+    startTwoControllersAfterAPowerLoss();
+    assertNoLeader(List.of(), List.of());
+
+    declareController2Lost();
+
+    group.waitForConvergence();
+  }
+
+  @Test
+  void appliesADeclarationToOneStart() {
+    startTwoControllersAfterAPowerLoss();
+    declareController2Lost();
+    group.waitForConvergence();
+
+    startTwoControllersAfterAPowerLoss();
+
+    assertNoLeader(List.of(), List.of());
+  }
+
+  @Test
+  void countsADeclaredDiskAndAnEmptyOneAsTwoLostDisks() {
+    group.stopAll();
+    group.eraseDisk("controller-0");
+    startTwoControllersAfterAPowerLoss();
+
+    declareController2Lost();
+
+    assertNoLeader(List.of(), List.of());
+  }
+
+  /** controller-1 is admitted, so only the declaration makes controller-0 raise a fence. */
+  @Test
+  void raisesAFenceForADeclarationBesideAnAdmittedController() {
+    group.stopController("controller-2");
+    group.waitForConvergence();
+    group.stopController("controller-0");
+    long previousFenceTerm = group.network.getFenceTerm();
+    group.startController("controller-0");
+
+    declareController2Lost();
+
+    group.waitForConvergence();
+    assertThat(group.getController("controller-0").consensus.getAppliedTerm())
+        .isGreaterThanOrEqualTo(group.network.getFenceTerm())
+        .isGreaterThan(previousFenceTerm + 1000);
+  }
+
+  /** The declaration is false, and the old log is the longest and has the highest earlier term. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 2 * SNAPSHOT_INTERVAL})
+  void keepsNewCommitsWhenADeclaredControllerReturnsWithItsDisk(int entryCount) {
+    group.backUpDisk("controller-0");
+    int announcedCount = group.getCommittedEntries().size();
+    group.stopAll();
+    group.startController("controller-0");
+    group.startController("controller-2");
+    group.reportUntilElection(WITNESS_IDS);
+    group.commitEntries(entryCount);
+    group.stopAll();
+    group.restoreDisk("controller-0");
+    group.truncateCommittedEntries(announcedCount);
+    startTwoControllersAfterAPowerLoss();
+    declareController2Lost();
+    group.commitEntries(3);
     group.stopAll();
 
-    group.startController("controller-0");
-    group.startController("controller-1");
+    group.startAll();
 
     group.waitForConvergence();
   }
@@ -302,6 +363,17 @@ class AdmissionTest {
     group.waitForConvergence();
     group.stopController("controller-0");
     group.waitForConvergence();
+  }
+
+  private void startTwoControllersAfterAPowerLoss() {
+    group.stopAll();
+    CONTROLLER_IDS.forEach(nodeId -> group.getDisk(nodeId).losePower());
+    group.startController("controller-0");
+    group.startController("controller-1");
+  }
+
+  private void declareController2Lost() {
+    group.running.values().forEach(controller -> controller.declareLost("controller-2"));
   }
 
   /** Stops all, with entries that controller-1 never had and controller-0 has lost to a restore. */

@@ -20,10 +20,20 @@ import org.junit.jupiter.api.Test;
 class RaftSimulationTest {
   @Test
   void keepsOneHistoryUnderSeededFaults() {
+    runSeeds(/* declaresLosses= */ false);
+  }
+
+  /** The declared controller may be stopped, partitioned or running, and returns with any disk. */
+  @Test
+  void keepsOneHistoryWhileTheUnreliableDiskIsDeclaredLost() {
+    runSeeds(/* declaresLosses= */ true);
+  }
+
+  private static void runSeeds(boolean declaresLosses) {
     List<String> failures =
         LongStream.range(0, Long.getLong("raft.seed.count", 300))
             .parallel()
-            .mapToObj(RaftSimulationTest::runSeed)
+            .mapToObj(seed -> runSeed(seed, declaresLosses))
             .filter(failure -> !failure.isEmpty())
             .toList();
 
@@ -31,9 +41,9 @@ class RaftSimulationTest {
   }
 
   /** Returns the failure, or "". */
-  private static String runSeed(long seed) {
+  private static String runSeed(long seed, boolean declaresLosses) {
     try {
-      new Run(seed).runFaultsAndConverge();
+      new Run(seed).runFaultsAndConverge(declaresLosses);
       return "";
     } catch (AssertionError | RuntimeException e) {
       return "seed " + seed + ": " + e;
@@ -61,10 +71,14 @@ class RaftSimulationTest {
       hasWitnesses = random.nextBoolean();
     }
 
-    void runFaultsAndConverge() {
+    void runFaultsAndConverge(boolean declaresLosses) {
       List<Runnable> mix = new ArrayList<>(List.of(this::repairAllFaults));
       for (Runnable fault : listFaults()) {
         mix.addAll(Collections.nCopies(List.of(0, 0, 1, 4).get(random.nextInt(4)), fault));
+      }
+      if (declaresLosses) {
+        mix.addAll(Collections.nCopies(2, this::restartWithoutUnreliableDisk));
+        mix.addAll(Collections.nCopies(2, this::declareUnreliableDiskLost));
       }
       int meanGapStepCount = 5 << random.nextInt(5);
       group.backUpDisk(unreliableDiskId);
@@ -147,6 +161,18 @@ class RaftSimulationTest {
     private void restartController(String nodeId) {
       stopController(nodeId, /* losesPower= */ true);
       group.startController(nodeId);
+    }
+
+    private void restartWithoutUnreliableDisk() {
+      stopController(unreliableDiskId, /* losesPower= */ true);
+      ControllerGroup.listFollowerIds(unreliableDiskId).forEach(this::restartController);
+      declareUnreliableDiskLost();
+    }
+
+    private void declareUnreliableDiskLost() {
+      ControllerGroup.listFollowerIds(unreliableDiskId).stream()
+          .filter(group.running::containsKey)
+          .forEach(nodeId -> group.getController(nodeId).declareLost(unreliableDiskId));
     }
 
     private void replaceDisk() {

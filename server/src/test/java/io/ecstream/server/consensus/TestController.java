@@ -52,6 +52,10 @@ final class TestController {
     process.execute(() -> consensus.submit(ByteString.copyFromUtf8(entry)));
   }
 
+  void declareLost(String controllerId) {
+    process.execute(() -> consensus.declareLost(controllerId));
+  }
+
   void recordWitness(String nodeId, WitnessReport report) {
     process.execute(() -> consensus.recordWitness(nodeId, report));
   }

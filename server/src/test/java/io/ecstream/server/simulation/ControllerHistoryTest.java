@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Controllers start with missing or old disks while events are acknowledged. The simulation fails
@@ -93,6 +94,49 @@ final class ControllerHistoryTest {
     verifyProgress();
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, false", "2, false", "0, true", "1, true", "2, true"})
+  void resumesWithoutADeclaredControllerAndReadmitsIt(int lostIndex, boolean isDiskErased) {
+    SimulatedNode lostController = controllers.get(lostIndex);
+    List<SimulatedNode> survivors = restartAllBut(lostController);
+    run.runForMillis(3000);
+    assertThat(survivors).noneMatch(ControllerHistoryTest::isHealthy);
+
+    survivors.forEach(survivor -> survivor.declareLost(lostController));
+
+    waitForNewResult();
+    if (isDiskErased) {
+      run.destroyNode(lostController);
+    }
+    lostController.start();
+    verifyProgress();
+    survivors.getFirst().crash();
+    waitForNewResult();
+    run.finishInput();
+    run.consumeAllResults();
+  }
+
+  /** The lagging controller lacks commits that only the declared one and the replaced disk have. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void admitsNoShortLogAfterADeclaration(boolean isDiskEmpty) {
+    SimulatedNode lostController = controllers.getFirst();
+    SimulatedNode replacedController = controllers.get(1);
+    SimulatedDisk oldDisk = replacedController.getDisk().copySyncedContent();
+    controllers.getLast().crash();
+    run.runForMillis(3000);
+    replacedController.crash();
+    replacedController.replaceDisk(isDiskEmpty ? createEmptyDisk() : oldDisk);
+    List<SimulatedNode> survivors = restartAllBut(lostController);
+
+    survivors.forEach(survivor -> survivor.declareLost(lostController));
+
+    run.runForMillis(3000);
+    assertThat(survivors).noneMatch(ControllerHistoryTest::isHealthy);
+    lostController.start();
+    verifyProgress();
+  }
+
   @Test
   void currentControllersAreHealthyBeforeTheWitnessesStart() {
     witnesses.forEach(SimulatedNode::crash);
@@ -130,9 +174,22 @@ final class ControllerHistoryTest {
     controller.start();
   }
 
-  private void verifyProgress() {
+  /** Kills every node, starts all but {@code lostController}, and returns the other controllers. */
+  private List<SimulatedNode> restartAllBut(SimulatedNode lostController) {
+    run.cluster.getAllNodes().forEach(SimulatedNode::crash);
+    run.cluster.getAllNodes().stream()
+        .filter(node -> !node.equals(lostController))
+        .forEach(SimulatedNode::start);
+    return controllers.stream().filter(node -> !node.equals(lostController)).toList();
+  }
+
+  private void waitForNewResult() {
     long nextOffset = run.getOrder().getNextOffset();
     run.waitUntil("a new result", () -> run.subscriber.getDurableOffset() > nextOffset);
+  }
+
+  private void verifyProgress() {
+    waitForNewResult();
     run.waitUntil(
         "healthy controllers",
         () -> controllers.stream().allMatch(ControllerHistoryTest::isHealthy));

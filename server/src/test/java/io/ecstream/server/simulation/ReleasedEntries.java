@@ -46,7 +46,7 @@ final class ReleasedEntries {
   }
 
   /** Returns a real consensus whose applied entries are recorded. */
-  Consensus createConsensus(SimulatedProcess process, ClusterConfig config, Disk disk) {
+  RaftConsensus createConsensus(SimulatedProcess process, ClusterConfig config, Disk disk) {
     return new RaftConsensus(process, config, disk, snapshotInterval) {
       @Override
       public void start(StateMachine stateMachine) {

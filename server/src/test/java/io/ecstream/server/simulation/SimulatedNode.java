@@ -5,6 +5,7 @@ import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.server.consensus.FormattedDisks;
+import io.ecstream.server.consensus.RaftConsensus;
 import io.ecstream.server.controller.ControllerRole;
 import io.ecstream.server.processor.ProcessorRole;
 import io.ecstream.server.results.ResultKey;
@@ -19,6 +20,7 @@ import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.RecordId;
 import io.ecstream.server.wire.RecordReference;
 import java.io.UncheckedIOException;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,7 @@ final class SimulatedNode {
   private SimulatedDisk disk;
   private long maxResultIndexBytes = 1 << 30;
   private @Nullable Instance instance;
+  private @Nullable RaftConsensus consensus;
   private @Nullable SimulatedConnections connections;
   private UnaryOperator<NodeMessage> messageFilter = UnaryOperator.identity();
 
@@ -158,6 +161,12 @@ final class SimulatedNode {
     start();
   }
 
+  /** Tells this running controller that the disk of {@code lostNode} is gone. */
+  void declareLost(SimulatedNode lostNode) {
+    RaftConsensus running = Objects.requireNonNull(consensus);
+    findInstance().orElseThrow().process().execute(() -> running.declareLost(lostNode.config.id()));
+  }
+
   /** {@code filter} replaces each message that the node receives. */
   void setMessageFilter(UnaryOperator<NodeMessage> filter) {
     messageFilter = filter;
@@ -190,11 +199,10 @@ final class SimulatedNode {
 
   private Role createRole(SimulatedProcess process, ClusterConfig fileConfig) {
     return switch (config.role()) {
-      case CONTROLLER ->
-          new ControllerRole(
-              process,
-              fileConfig,
-              cluster.releasedEntries.createConsensus(process, fileConfig, disk));
+      case CONTROLLER -> {
+        consensus = cluster.releasedEntries.createConsensus(process, fileConfig, disk);
+        yield new ControllerRole(process, fileConfig, consensus);
+      }
       case SOURCE -> new SourceRole(process, fileConfig, openStorage(process));
       case SINK -> new SinkRole(process, fileConfig, openStorage(process));
       case PROCESSOR -> new ProcessorRole(process);
