@@ -5,7 +5,7 @@ ways to break them, and checked clients' histories with a program of its own. Th
 low rates on separate machines; the [second](#second-check-at-full-load), the
 [third](#third-check-with-processors-at-a-lower-priority) and the
 [fourth](#fourth-check-at-the-default-priority) ran at full load on one. The
-[fifth](#fifth-check-after-020) covers the changes after 0.2.0.
+[fifth](#fifth-check-after-020) covers the changes after 0.2.0, and the [sixth](#sixth-check-zones-and-lost-input) zones and lost input.
 
 **Result of the first check.** Seven runs on separate machines acknowledged 205 million events. None was lost, repeated,
 reordered or scored wrongly. Five defects of the product and one of the fault suite were found and
@@ -347,3 +347,50 @@ Observed and not changed:
 - The commands of 0.2.0 refuse a `cluster.yaml` with `plan: handoff`. They work with a copy that lacks it.
 
 Not checked: power loss, partitions, TLS, Kafka, lag limits, the new Python client, and full load.
+
+## Sixth check, zones and lost input
+
+Another model that did not write the code checked commits 340af8b6 and d7540910, with a new program. The cluster shared three
+cores with other work, so it judged safety and recovery, and **no time limit**.
+
+**Result.** Six runs acknowledged 1.29 million events, with 17 skips of lost input. Every event had one exact result or was announced
+as skipped. No loss was reported while a holder's copy survived. One defect was found by reading, and fixed.
+
+Four Python producers and one `produce` sent requests of 12 to 59 events with 6 features and label shares from 0 to 1. One producer
+reopened its id after each timeout of 0.3 s. A subscriber reopened every few seconds with its history token, and after each scenario
+a second subscription read everything again while a sink was paused. The clusters had three zones, the code 2+1, 2 or 3 sources and
+2 or 4 sinks, under each plan.
+
+| Scenario | Required outcome |
+| --- | --- |
+| A node is killed, paused or restarted with an empty disk | Acknowledgements and output continue while it is down |
+| A zone is lost with its disks, with unscored input | The same |
+| One holder restarts empty while the other is paused, and then down | No report of a loss, and `skip-lost` refuses |
+| Two sources lose their disks with a job update among the unscored entries; one disk returns after a dry run | Nothing is skipped |
+| The same with a rollback too; the disk returns after the skip | The copy is ignored, and both changes apply |
+| They lose their disks just after a change, while a sink and two processors are paused | No served result changes |
+| The same while every source and sink is killed; a sink may lose its disk, which returns after the skip | A subscriber that read replaced results is refused |
+
+| Promise | Check |
+| --- | --- |
+| P1, P2, P10 | Results and announced skips cover each acknowledged event once. An offset has the same bits on every read, unless a skip announced a changed model after the sinks had lost it |
+| P3 | Producer order, and a later micro-batch than every earlier acknowledgement |
+| P4, P6 | SGD, job conversion and rollback, written from the manual, give each version, each exported model, and each probability within 1e-9; the worst error was 6.2e-15. After a lost update whose results survive, the model is solved from the predictions |
+| No report while a copy survives | `/health` of every source and sink is polled throughout, and `DATA_LOSS` is recorded |
+| No skip while a copy survives | Each request has its own stream name, which is searched in all segment files before a skip |
+
+A run passes only if the checker also detects nine doctored copies of its record: a missing, a repeated and an overtaking event, a prediction
+off by 3e-9, one bit that differs between readers, a stale version, an ignored change, a false report, and a skip beside a surviving copy.
+
+| Symptom | Cause | Fix and test |
+| --- | --- | --- |
+| By reading, then in the simulation: `--include-dependent` gave up about 380 events after a rollback or an import, although their input survived and their model was known | The plan resumed only at a computed model. Such an entry has its own, and the order gives its version | The chain resumes there. `SkipLostChangeTest`. `SkipLostScenarioTest` has 16 more seeds, with job updates and rollbacks |
+| One run failed: a skipped request was on a surviving disk | The checker's error. The producer had sent it to two sources, and the bytes were those of the rejected record. The checker took `failover_count` for the sign of that, but not every change of the source counts there | The checker compares record ids, which also covers `produce`. That seed then passed |
+
+So a skip gives up an event even if a rejected duplicate of its request is still in a segment file. The order does not refer to that record.
+
+By reading, a loss is also reported if only a node that is no holder has a third copy, and is down; `skip-lost` then refuses until that node answers.
+It is also reported if the input is lost and the sinks restart with its results but without the model after them; the skip then keeps those results.
+
+Not checked on processes: a loss after every subscription has consumed the results, `--include-dependent` (no run needed it), `declare-lost`,
+mixed releases, power loss, partitions, TLS, filters, `consume` and full load.
