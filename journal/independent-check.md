@@ -350,10 +350,10 @@ Not checked: power loss, partitions, TLS, Kafka, lag limits, the new Python clie
 
 ## Sixth check, zones and lost input
 
-Another model that did not write the code checked commits 340af8b6 and d7540910, with a new program. The cluster shared three
+Another model that did not write the code checked commits 340af8b6, d7540910 and e269d35b, with a new program. The cluster shared three
 cores with other work, so it judged safety and recovery, and **no time limit**.
 
-**Result.** Six runs acknowledged 1.29 million events, with 17 skips of lost input. Every event had one exact result or was announced
+**Result.** Seven runs acknowledged 1.5 million events, with 20 skips of lost input. Every event had one exact result or was announced
 as skipped. No loss was reported while a holder's copy survived. One defect was found by reading, and fixed.
 
 Four Python producers and one `produce` sent requests of 12 to 59 events with 6 features and label shares from 0 to 1. One producer
@@ -385,7 +385,7 @@ off by 3e-9, one bit that differs between readers, a stale version, an ignored c
 | Symptom | Cause | Fix and test |
 | --- | --- | --- |
 | By reading, then in the simulation: `--include-dependent` gave up about 380 events after a rollback or an import, although their input survived and their model was known | The plan resumed only at a computed model. Such an entry has its own, and the order gives its version | The chain resumes there. `SkipLostChangeTest`. `SkipLostScenarioTest` has 16 more seeds, with job updates and rollbacks |
-| One run failed: a skipped request was on a surviving disk | The checker's error. The producer had sent it to two sources, and the bytes were those of the rejected record. The checker took `failover_count` for the sign of that, but not every change of the source counts there | The checker compares record ids, which also covers `produce`. That seed then passed |
+| One run failed: a skipped request was on a surviving disk | The checker's error. The producer had sent it to two sources, and the bytes were those of the rejected record. The checker took `failover_count` for the sign of that, but not every change of the source counts there | The checker compares record ids, which also covers `produce`. A run with that seed and layout then passed; its timing and last scenario differed |
 
 So a skip gives up an event even if a rejected duplicate of its request is still in a segment file. The order does not refer to that record.
 
