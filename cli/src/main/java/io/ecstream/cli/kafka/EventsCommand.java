@@ -82,9 +82,9 @@ final class EventsCommand implements Callable<Integer> {
       long deletedCount =
           records.readPartition(
               partition,
-              record -> {
+              (key, value) -> {
                 try {
-                  writer.writeRecord(rows.convertRecord(record.key(), record.value()));
+                  writer.writeRecord(rows.convertRecord(key, value));
                   eventCount++;
                 } catch (InvalidEventException _) {
                   skippedCount++;

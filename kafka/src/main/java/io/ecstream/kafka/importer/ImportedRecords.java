@@ -3,9 +3,11 @@ package io.ecstream.kafka.importer;
 import io.ecstream.kafka.KafkaClients;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the records that an import has passed and that Kafka still retains. */
 public final class ImportedRecords implements AutoCloseable {
@@ -28,10 +30,10 @@ public final class ImportedRecords implements AutoCloseable {
   }
 
   /**
-   * Passes the records to {@code action} in order, and returns how many offsets Kafka has deleted.
+   * Passes the key and value of each record to {@code action} in order, and returns how many
+   * offsets Kafka has deleted.
    */
-  public long readPartition(
-      int index, java.util.function.Consumer<ConsumerRecord<byte[], byte[]>> action) {
+  public long readPartition(int index, BiConsumer<byte @Nullable [], byte @Nullable []> action) {
     TopicPartition partition = new TopicPartition(topic, index);
     long startOffset = startOffsets.get(index);
     long endOffset = endOffsets.get(index);
@@ -43,7 +45,7 @@ public final class ImportedRecords implements AutoCloseable {
       for (ConsumerRecord<byte[], byte[]> record :
           KafkaClients.pollOrFail(consumer, POLL_TIMEOUT)) {
         if (record.offset() < endOffset) {
-          action.accept(record);
+          action.accept(record.key(), record.value());
         }
       }
     }
