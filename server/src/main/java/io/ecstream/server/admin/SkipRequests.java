@@ -204,6 +204,7 @@ public final class SkipRequests {
   }
 
   private static Status createRefusal(String reason) {
-    return Status.FAILED_PRECONDITION.withDescription("nothing was skipped: " + reason);
+    // Clients would take FAILED_PRECONDITION for a node of another cluster, and retry.
+    return Status.OUT_OF_RANGE.withDescription("nothing was skipped: " + reason);
   }
 }

@@ -296,7 +296,7 @@ final class SkipLostTest {
 
   private void requireRefusal(String reason) {
     assertThat(checker.callSink(sink, SkipLostEventsRequest.newBuilder()).toString())
-        .contains("FAILED_PRECONDITION", reason);
+        .contains("OUT_OF_RANGE", reason);
   }
 
   private void verifyAllResults() {
