@@ -24,12 +24,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Running nodes and clients load the files of a new authority. */
 @Timeout(170)
+@Tag("process")
 class CertificateRenewalTest {
   private static final ClusterSpec SPEC =
       new ClusterSpec(SmallCluster.JOB, 2, new CodeParameters(1, 1), 2, List.of(), true);

@@ -16,11 +16,13 @@ import java.security.cert.CertificateExpiredException;
 import java.util.Base64;
 import java.util.List;
 import javax.net.ssl.SSLException;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@Tag("process")
 class CertificateValidityTest {
   private static final String KEY_STORE_PASSWORD = "unprotected";
 

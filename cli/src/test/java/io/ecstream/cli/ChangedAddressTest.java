@@ -16,10 +16,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The addresses that commands and applications dial for a sink's host name. */
+@Tag("process")
 final class ChangedAddressTest {
   private static final int START_TIMEOUT_MILLIS = 60_000;
 

@@ -21,12 +21,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** A client beyond a limit fails when it opens, and the open ones keep working. */
 @Timeout(120)
+@Tag("process")
 class ClientLimitsTest {
   private static final int MAX_PRODUCER_COUNT = 2048;
   private static final int CALLS_PER_CONNECTION = 512;

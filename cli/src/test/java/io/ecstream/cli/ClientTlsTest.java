@@ -27,12 +27,14 @@ import java.util.Objects;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The Java client against a real cluster that requires mutual TLS. */
 @Timeout(120)
+@Tag("process")
 class ClientTlsTest {
   private static final ClusterSpec SPEC =
       new ClusterSpec(SmallCluster.JOB, 2, new CodeParameters(1, 1), 2, List.of(), true);

@@ -11,11 +11,13 @@ import io.ecstream.launcher.LocalCluster;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Java producers that run from before a backup until after its restore. */
+@Tag("process")
 class ProducerRestoreTest {
   private static final ByteString CURSOR = ByteString.copyFromUtf8("cursor");
   private static final Event EVENT = Event.createUnlabelled("s", 1, 1, 2);

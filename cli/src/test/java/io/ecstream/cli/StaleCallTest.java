@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -41,6 +42,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * and send no token that release 0.3.0 lacks.
  */
 @Timeout(300)
+@Tag("process")
 class StaleCallTest {
   @RegisterExtension static final SmallCluster cluster = new SmallCluster();
 

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Stream filters and lag limits, through the commands and a real cluster. */
 @Timeout(300)
+@Tag("process")
 class SubscriptionCommandsTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs {@code bin/aot-caches.sh} with a stub in place of {@code bin/ecstream}. */
+@Tag("process")
 class AotCachesTest {
   private static final ResourceLimits LARGE_LIMITS = new ResourceLimits(8, 16 << 10);
   private static final String CREATE_COMMAND =

@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -40,6 +41,7 @@ import org.junit.jupiter.api.io.TempDir;
  * limits on pauses and latency. {@code -Dupgrade.rate} sets the events per second.
  */
 @SuppressWarnings("NullAway.Init") // The test sets the fields before it calls any other method.
+@Tag("process")
 class RollingUpgradeTest {
   private static final boolean IS_TIMED = Boolean.getBoolean("upgrade.timed");
   private static final int EVENTS_PER_SECOND = Integer.getInteger("upgrade.rate", 2_000);

@@ -19,10 +19,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The checker runs in the test's JVM, and each generator in a process of its own. */
+@Tag("process")
 class BenchGeneratorsTest {
   @TempDir static Path directory;
   private static TemporaryCluster cluster;

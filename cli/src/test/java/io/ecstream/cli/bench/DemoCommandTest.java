@@ -4,8 +4,10 @@ import static io.ecstream.cli.CommandResult.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.cli.CommandResult;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("process")
 class DemoCommandTest {
   @Test
   void printsTheDashboardAddressAndVerifiesEveryResult() {

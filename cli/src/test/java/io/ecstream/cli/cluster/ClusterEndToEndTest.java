@@ -26,10 +26,12 @@ import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Drives real clusters of nine or ten processes through the command line. */
+@Tag("process")
 class ClusterEndToEndTest {
   private static final int FILE_EVENT_COUNT = 3000;
   private static final String CONFIG = " --config cluster/cluster.yaml ";

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Every process is killed, and one controller loses its disk and stays down. */
 @Timeout(300)
+@Tag("process")
 class DeclareLostCommandTest {
   private static final String LOST_ID = "controller-1";
   private static final int EVENTS_PER_FILE = 1000;

@@ -8,6 +8,7 @@ import io.ecstream.cli.SmallCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A start that finds no data is refused, unless {@code cluster format} has preceded it. */
 @Timeout(300)
+@Tag("process")
 class FormatCommandTest {
   @RegisterExtension final SmallCluster small = new SmallCluster();
 

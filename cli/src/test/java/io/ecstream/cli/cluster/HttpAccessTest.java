@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.Objects;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The HTTP ports of a real cluster with TLS, from which source-0 has been removed. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Tag("process")
 class HttpAccessTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 

@@ -32,10 +32,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Changes the sources and sinks of a real cluster, with TLS, while its clients keep running. */
+@Tag("process")
 class MemberResizeTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 

@@ -22,10 +22,12 @@ import java.util.Random;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Changes the processors of a real cluster, with TLS, while a producer sends events. */
+@Tag("process")
 class ResizeTest {
   private static final String CONFIG = " --config cluster/cluster.yaml ";
   private static final Duration TIMEOUT = Duration.ofMinutes(1);

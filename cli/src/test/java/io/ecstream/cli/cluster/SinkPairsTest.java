@@ -20,10 +20,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The commands on a real cluster with two sink pairs. */
+@Tag("process")
 class SinkPairsTest {
   private static final String CONFIG = " --config cluster/cluster.yaml ";
   private static final int EVENT_COUNT = 6000;

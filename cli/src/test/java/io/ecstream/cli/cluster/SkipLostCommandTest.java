@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
  * The commands before and after {@code cluster skip-lost}, on a cluster that has lost two events.
  */
 @Timeout(300)
+@Tag("process")
 class SkipLostCommandTest {
   @RegisterExtension final SmallCluster small = new SmallCluster();
 

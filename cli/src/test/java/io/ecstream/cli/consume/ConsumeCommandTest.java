@@ -38,6 +38,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -49,6 +50,7 @@ import picocli.CommandLine;
 
 /** Rotates, changes or closes the output of a running consume, against one real cluster. */
 @Timeout(300)
+@Tag("process")
 class ConsumeCommandTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final int ROW_COUNT = 100;

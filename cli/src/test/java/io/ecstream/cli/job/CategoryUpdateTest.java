@@ -14,11 +14,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Categories on a real cluster, verified by replay. */
+@Tag("process")
 class CategoryUpdateTest {
   private static final ObjectMapper MAPPER = new ObjectMapper();
 

@@ -28,11 +28,13 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Job updates and the model history on a real cluster, verified by replay. */
+@Tag("process")
 class JobUpdateTest {
   private static final String SECOND_JOB =
       "{features: [{name: y, offset: 1, scale: 3}, {name: z}], optimizer: {type: ftrl, l1: 0.01}}";

@@ -14,12 +14,14 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Members that exchange their heartbeats through a real cluster. */
 @Timeout(600)
+@Tag("process")
 class ShardSchedulerTest {
   @RegisterExtension static final SmallCluster cluster = new SmallCluster();
 

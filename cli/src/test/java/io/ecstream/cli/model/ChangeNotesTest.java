@@ -12,11 +12,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A command that discards learned state, or changes nothing, says so or refuses. */
+@Tag("process")
 class ChangeNotesTest {
   private static final String JOB =
       "{features: [{name: x}, {name: y}], optimizer: {type: adagrad}}";

@@ -7,9 +7,11 @@ import io.ecstream.server.status.ClusterStatus.Stage;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The dashboard's explanations of late results, in a browser. */
+@Tag("process")
 class DashboardDelaysTest extends DashboardFixture {
   private static final Set<String> OTHER_IDS =
       Set.copyOf(StatusServer.NODE_IDS.stream().filter(id -> !id.equals("sink-0")).toList());

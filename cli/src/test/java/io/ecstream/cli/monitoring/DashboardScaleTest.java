@@ -8,9 +8,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The dashboard of 16 sources, 8 sinks and 1,000 processors, each on its own host. */
+@Tag("process")
 class DashboardScaleTest extends DashboardFixture {
   private static final int PHONE_WIDTH = 360;
 

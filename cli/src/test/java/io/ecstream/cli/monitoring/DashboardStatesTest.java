@@ -11,11 +11,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Renders each state of the dashboard in a browser. */
+@Tag("process")
 class DashboardStatesTest extends DashboardFixture {
   private static final String MARKUP = "<img src=x><i>\"a\" & b</i>";
   private static final int PHONE_WIDTH = 360;

@@ -35,6 +35,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
@@ -45,6 +46,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@Tag("process")
 class DashboardTest {
   private static final int EVENT_COUNT = 60_000;
 
@@ -114,9 +116,10 @@ class DashboardTest {
   @Test
   @Order(2)
   void aHealthyClusterHasEveryMetricOfTheRulesAndFiresNoAlert() throws Exception {
-    // The squared loss replaces log_loss by rmse in the names. No connector or TLS is used here.
+    // The squared loss replaces log_loss by rmse in the names. No connector, TLS or category is
+    // used here.
     List<String> metricNames =
-        AlertRules.findMatches("ecstream_(?!kafka_|tls_)\\w+").stream()
+        AlertRules.findMatches("ecstream_(?!kafka_|tls_|feature_unknown_)\\w+").stream()
             .map(name -> name.replace("rmse", "log_loss"))
             .toList();
     waitUntilAsserted(

@@ -10,9 +10,11 @@ import io.ecstream.launcher.MonitoringClient;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
+@Tag("process")
 class MetricHelpTest {
   @RegisterExtension private static final SmallCluster CLUSTER = new SmallCluster();
 

@@ -22,10 +22,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What one sink and {@code consume} say about another sink pair, on a real cluster. */
+@Tag("process")
 class SinkPairViewTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final List<String> OTHER_PAIR = List.of("sink-2", "sink-3");

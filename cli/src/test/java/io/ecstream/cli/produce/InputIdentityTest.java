@@ -25,6 +25,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -34,6 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which inputs count as sent. The tests share one cluster, so each has its own stream. */
 @Timeout(300)
+@Tag("process")
 class InputIdentityTest {
   private static final ByteString UNKNOWN_CURSOR = ByteString.fromHex("7f00");
 

@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -34,6 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Inputs that share keys with a sent one. Each test has its own stream. */
 @Timeout(300)
+@Tag("process")
 class InputOverlapTest {
   private static final String HEADER = "stream,event_id,x,y\n";
   private static final String SKIP = "--skip-committed";

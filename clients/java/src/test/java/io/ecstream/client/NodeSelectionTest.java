@@ -6,11 +6,13 @@ import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** Producers leave sources that still work but are slow, and spread over the remaining ones. */
 @Timeout(60)
+@Tag("process")
 class NodeSelectionTest {
   private static final ProducerOptions OPTIONS =
       ProducerOptions.DEFAULTS.withPreferredSourceIndex(0);

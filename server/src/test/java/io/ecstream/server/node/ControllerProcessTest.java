@@ -29,12 +29,14 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Faults of controllers that run as processes, with real files, threads and connections. */
 @Timeout(300)
+@Tag("process")
 class ControllerProcessTest {
   private static final List<String> CONTROLLER_IDS = List.of("c0", "c1", "c2");
   private static final List<String> MEMBER_IDS = List.of("source0", "source1", "sink0", "sink1");
