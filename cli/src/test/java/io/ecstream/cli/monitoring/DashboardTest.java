@@ -47,6 +47,7 @@ import org.junit.jupiter.api.io.TempDir;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @Tag("process")
+@Tag("timed")
 class DashboardTest {
   private static final int EVENT_COUNT = 60_000;
 

@@ -45,6 +45,7 @@ import org.junit.jupiter.api.io.TempDir;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @Tag("process")
+@Tag("timed")
 class OperatorViewTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final long PAUSE_MILLIS = 800;
