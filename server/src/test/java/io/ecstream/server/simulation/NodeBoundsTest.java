@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.config.NodeRole;
+import io.ecstream.server.consensus.FormattedDisks;
 import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.source.SourceListener;
 import io.ecstream.server.source.SourceRole;
@@ -197,8 +198,10 @@ final class NodeBoundsTest {
     var _ = new ModelSubscriber(cluster, "default", () -> {});
     for (SimulatedNode controller : cluster.getNodes(NodeRole.CONTROLLER)) {
       SimulatedDisk disk = new SimulatedDisk(new SplittableRandom(1), 49 << 20);
-      createZeroFile(disk, "log-0", 576 << 10);
-      createZeroFile(disk, "log-1", 48 << 20);
+      // The formatting writes log-1, so the first start uses log-0, and the restart the small file.
+      createZeroFile(disk, "log-0", 48 << 20);
+      createZeroFile(disk, "log-1", 576 << 10);
+      FormattedDisks.formatDisk(disk, cluster.config);
       controller.replaceDisk(disk);
     }
     cluster.getAllNodes().forEach(SimulatedNode::start);
