@@ -141,3 +141,20 @@ The last comparison before 0.4.0, with at most 0.02 cores of steal time, shows n
 | Steal, cores | 0.17, 0.18, 0.88 | 0.06, 0.10, 0.08 |
 
 The host withheld CPU time from the third run of `b1ccc64b`. Against the mean of its other two runs, 6.60, the later commit's mean of 6.50 is 2% lower.
+
+## The exact rules, lost input, zones and the cluster version
+
+Three alternating runs on an otherwise idle 32-vCPU AMD EPYC virtual machine, at label share 0.02, with `freight` rows. No result was wrong.
+
+```sh
+ecstream bench --processors 400 --rate 1500000 --warm-up 25 --duration 30 --fault pause --unique-ids
+```
+
+| Figure | `b5c4f279` | `7c801d85` |
+| --- | --- | --- |
+| CPU of the nodes | 4.24, 4.02, 4.13 | 4.31, 4.04, 4.17 |
+| Median, ms | 17.5, 16.8, 16.8 | 17.6, 16.8, 17.5 |
+| p99.9, ms | 30, 29, 64 | 112, 31, 30 |
+| Longest gap, ms | 15, 19, 54 | 58, 27, 20 |
+
+The CPU time differs by 1%, within the range of the runs. Each commit had one run with a gap above the 50 ms of P5, whose cause was not examined.

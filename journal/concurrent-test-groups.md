@@ -1,0 +1,53 @@
+# Concurrent test groups
+
+## Problem
+
+`.ci/run` took 41 minutes on 32 cores. Surefire distributes only top-level classes, so 115 Kafka tests ran in one JVM, and
+Maven ran the modules in sequence, in four JVMs each. The goal was 15 minutes. **It is missed: a run takes 22 minutes.**
+
+## Decision
+
+Each group of Kafka tests is a top-level class with its own cluster and broker. `bin/test` compiles once, and then runs four Maven
+processes and the Python tests concurrently. Tests that depend on real latencies run afterwards, alone.
+
+| Phase of one run, on an otherwise idle machine | Minutes |
+| --- | --- |
+| Build of `bin/ecstream`, then the build with the linters | 2.7 |
+| Python, 4 workers, beside that build and the groups | 4.5 |
+| Commands, 7 JVMs | 13.1 |
+| Other modules | 13.0 |
+| Simulation, at niceness 10 | 14.6 |
+| Kafka, 7 JVMs | 17.5 |
+| Timed tests | 1.8 |
+
+## Why it is not faster
+
+The cores are saturated while the groups overlap: 5% idle, and 200 to 300 runnable threads. In one sample of 4 s, the nodes of about
+15 clusters took 18 cores, although the tests send few events. The test JVMs took 4.6, the commands 2.4 and the brokers 1.2. So more JVMs
+cannot help. The remedies are fewer cluster starts, and nodes that cost less without load.
+
+| Options of the nodes | CPU seconds for a start of 10 nodes | In the next 10 s |
+| --- | --- | --- |
+| Defaults | 58 | 20 |
+| With the ahead-of-time caches | 51 | 18 |
+| The caches and the quick compiler | 36 | 13 |
+| The quick compiler and the serial collector | 40 | 12 |
+
+These are single runs on a busy machine. The Kafka group uses the last row. The caches gain too little to tie the Java tests to the packaged jars.
+
+Over ten classes took 5 to 8 minutes under that saturation, so the limit per class is 10 minutes and not the intended 6.
+
+## Not tried
+
+- One cluster and broker per JVM, shared between classes. It would save about 30 starts, but makes results depend on the order of the classes.
+- Starting the longest classes first. The last Kafka classes ran for about 3 minutes on a nearly idle machine.
+
+## Failures and wrong guesses
+
+- One group of 14 JVMs with default nodes finished 18 of 102 classes in its first 2.4 minutes, and was stopped. A command test was expected to
+  wait most of the time, at 0.4 cores per cluster. A young cluster takes 1.2 to 2.
+- Four Python workers with default heaps, beside the Java tests, left 18 of 125 GiB. They now use small heaps.
+- The script that split three Kafka classes wrote the new files outside the repository, so 26ec62a4 deleted their tests, and everything still compiled.
+  bc607f43 and ee9c7972 restored them. Compare the names of the test methods before and after such a change.
+- Niceness orders only the processes of one login session while Linux's autogroups are on, and each node has a session of its own.
+- `controllersRestartOnFullDisksWithOneSmallLogFile` passes without `takeCompactionLimit`, also at b5c4f279, because its log compresses into the small file. No test covers that method.
