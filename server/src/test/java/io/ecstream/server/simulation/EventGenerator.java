@@ -22,9 +22,13 @@ class EventGenerator {
   private long nextEventId;
 
   EventGenerator(RandomGenerator random, Job job) {
+    this(random, job, Scenario.pickElement(random, List.of(0.02, 0.3, 1.0)));
+  }
+
+  EventGenerator(RandomGenerator random, Job job, double labelShare) {
     this.random = random;
     this.job = job;
-    labelShare = Scenario.pickElement(random, List.of(0.02, 0.3, 1.0));
+    this.labelShare = labelShare;
   }
 
   /** Returns the events of one request. */

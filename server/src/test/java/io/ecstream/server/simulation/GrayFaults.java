@@ -1,12 +1,17 @@
 package io.ecstream.server.simulation;
 
 import java.time.Duration;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
+import java.util.random.RandomGenerator;
 
 /** Starts faults under which a node still works, but slowly. */
 record GrayFaults(SimulatedCluster cluster) {
   static final long MAX_QUEUED_BYTES = 1 << 20;
+
+  private static final double MEAN_STALL_NANOS = 10e6;
+  private static final double MAX_STALL_NANOS = 50e6;
 
   /** Limits the total traffic between the senders and receivers that {@code route} accepts. */
   Fault limitLink(BiPredicate<String, String> route, long bytesPerSecond) {
@@ -46,6 +51,41 @@ record GrayFaults(SimulatedCluster cluster) {
         () -> {
           isActive.set(false);
           process.setPaused(false);
+        });
+  }
+
+  /**
+   * Emulates CPU steal: pauses {@code node} at random times, for {@code stalledShare} of the time.
+   * The pauses are exponential with a mean of 10 ms, and last at most 50 ms.
+   */
+  Fault stallRandomly(SimulatedNode node, double stalledShare) {
+    SimulatedProcess process = node.findInstance().orElseThrow().process();
+    AtomicBoolean isActive = new AtomicBoolean(true);
+    toggleStall(process, isActive, stalledShare, new SplittableRandom(cluster.random.nextLong()));
+    return new Fault(
+        "stall " + node + " for a share of " + stalledShare,
+        () -> {
+          isActive.set(false);
+          process.setPaused(false);
+        });
+  }
+
+  private void toggleStall(
+      SimulatedProcess process,
+      AtomicBoolean isActive,
+      double stalledShare,
+      RandomGenerator random) {
+    double durationNanos = MEAN_STALL_NANOS * random.nextExponential();
+    cluster.scheduler.schedule(
+        (long)
+            (process.isRunning()
+                ? durationNanos * (1 - stalledShare) / stalledShare
+                : Math.min(durationNanos, MAX_STALL_NANOS)),
+        () -> {
+          if (isActive.get()) {
+            process.setPaused(process.isRunning());
+            toggleStall(process, isActive, stalledShare, random);
+          }
         });
   }
 

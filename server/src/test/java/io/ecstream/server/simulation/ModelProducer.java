@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One producer instance: generates requests for the Java client's {@link RequestSender}. */
 final class ModelProducer {
-  private static final int WINDOW_REQUEST_COUNT = 16;
   private static final long TICK_NANOS = 10_000_000;
   private static final long OPEN_TIMEOUT_NANOS = 100_000_000;
 
@@ -42,6 +41,7 @@ final class ModelProducer {
   private SimulatedNode source;
   private @Nullable ProduceCalls calls;
   private Consumer<SubmittedRequest> requestListener = _ -> {};
+  private int windowRequestCount = 16;
   private int pendingCount;
   private long epoch;
   private int jobEpoch;
@@ -82,6 +82,11 @@ final class ModelProducer {
   /** {@code listener} gets each new request before the client does. */
   void setRequestListener(Consumer<SubmittedRequest> listener) {
     requestListener = listener;
+  }
+
+  /** Makes the load open-loop: no request is omitted because earlier ones are uncommitted. */
+  void removeWindowLimit() {
+    windowRequestCount = Integer.MAX_VALUE;
   }
 
   void stopGenerating() {
@@ -128,7 +133,7 @@ final class ModelProducer {
     if (isStopped || !isGenerating) {
       return;
     }
-    if (pendingCount < WINDOW_REQUEST_COUNT) {
+    if (pendingCount < windowRequestCount) {
       ProduceRequest message =
           ProduceRequest.newBuilder()
               .setProducerId(producerId)

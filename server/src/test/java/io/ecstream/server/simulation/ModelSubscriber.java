@@ -51,6 +51,11 @@ final class ModelSubscriber implements SimulatedReceiver.Reader {
     return durableOffset;
   }
 
+  /** Returns the end of what this subscriber has received. */
+  long getNextOffset() {
+    return nextOffset;
+  }
+
   void stopCommitting() {
     isCommitting = false;
   }
