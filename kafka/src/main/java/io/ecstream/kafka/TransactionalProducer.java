@@ -2,6 +2,7 @@ package io.ecstream.kafka;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Multiset;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -140,16 +141,23 @@ public class TransactionalProducer extends KafkaProducer<byte[], byte[]> {
   }
 
   /** A send that has blocked for max.block.ms does not throw, but returns a failed future. */
-  public static void sendRecord(
+  @CanIgnoreReturnValue
+  public static Future<RecordMetadata> sendRecord(
       Producer<byte[], byte[]> producer, ProducerRecord<byte[], byte[]> record) {
     Future<RecordMetadata> outcome = producer.send(record);
     // commitTransaction throws any later failure.
     if (outcome.isDone()) {
-      try {
-        KafkaClients.awaitResult(outcome);
-      } catch (InterruptedException e) {
-        throw new InterruptException(e);
-      }
+      awaitSend(outcome);
+    }
+    return outcome;
+  }
+
+  /** Waits until the send of {@code outcome} is complete, and throws its failure. */
+  public static void awaitSend(Future<RecordMetadata> outcome) {
+    try {
+      KafkaClients.awaitResult(outcome);
+    } catch (InterruptedException e) {
+      throw new InterruptException(e);
     }
   }
 }

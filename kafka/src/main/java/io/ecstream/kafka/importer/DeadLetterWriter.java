@@ -5,16 +5,19 @@ import io.ecstream.kafka.DeadLetters;
 import io.ecstream.kafka.DeadLetters.Letter;
 import io.ecstream.kafka.KafkaClients;
 import io.ecstream.kafka.TransactionalProducer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +73,7 @@ final class DeadLetterWriter implements AutoCloseable {
       }
       loadRanges(consumer, letters);
       Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+      List<Future<RecordMetadata>> sends = new ArrayList<>();
       for (Letter letter : letters) {
         TopicPartition partition = getPartition(letter.record());
         CopiedRange range = ranges.getOrDefault(partition, CopiedRange.EMPTY);
@@ -77,7 +81,7 @@ final class DeadLetterWriter implements AutoCloseable {
           if (offsets.isEmpty()) {
             producer.beginTransaction();
           }
-          TransactionalProducer.sendRecord(producer, deadLetters.createRecord(letter));
+          sends.add(TransactionalProducer.sendRecord(producer, deadLetters.createRecord(letter)));
           range = range.extendTo(letter.record());
           ranges.put(partition, range);
           offsets.put(partition, range.encodeOffset(formatHash));
@@ -85,7 +89,9 @@ final class DeadLetterWriter implements AutoCloseable {
       }
       if (!offsets.isEmpty()) {
         // After a fatal error of a send, Kafka's producer never completes a pending offset commit.
+        // It records that error only after the flush has returned, so each send is checked.
         producer.flush();
+        sends.forEach(TransactionalProducer::awaitSend);
         producer.sendOffsetsToTransaction(offsets, consumer.groupMetadata());
         producer.commitTransaction();
       }

@@ -21,7 +21,8 @@ import org.junit.jupiter.api.Test;
 class DeadLetterWriterTest {
   /**
    * Has an expired transactional id, so each send fails with a fatal error. Kafka's producer
-   * reports that to a later commit of offsets, and lets an already queued one time out.
+   * completes the send before it records that error, and lets a commit of offsets in between time
+   * out.
    */
   private static final class ExpiredProducer extends MockProducer<byte[], byte[]> {
     ExpiredProducer() {
@@ -29,9 +30,14 @@ class DeadLetterWriterTest {
     }
 
     @Override
+    public synchronized void flush() {
+      errorNext(new InvalidPidMappingException("expiry"));
+    }
+
+    @Override
     public void sendOffsetsToTransaction(
         Map<TopicPartition, OffsetAndMetadata> offsets, ConsumerGroupMetadata group) {
-      throw flushed() ? new InvalidPidMappingException("expiry") : new TimeoutException("queued");
+      throw new TimeoutException("queued");
     }
   }
 
