@@ -35,6 +35,11 @@ final class JvmOptions {
           // Compiles a method after 16 calls instead of 256, which a low rate reaches late.
           "-XX:Tier0InvokeNotifyFreqLog=3",
           "-XX:Tier3InvocationThreshold=10",
+          // Less inlining and earlier compilation: the optimizing compiler needs 25 to 40% less CPU
+          // time, and has finished sooner (journal/one-machine.md).
+          "-XX:FreqInlineSize=70",
+          "-XX:Tier4InvocationThreshold=1500",
+          "-XX:Tier4MinInvocationThreshold=300",
           // For the compiled code. The JVM would warn where ZGC's heap cannot have huge pages.
           "-XX:+UseTransparentHugePages",
           "-Xlog:pagesize=off");
@@ -133,12 +138,7 @@ final class JvmOptions {
   }
 
   private static List<String> createControllerOptions(long heapMib) {
-    return List.of(
-        "-Xms" + heapMib + "m",
-        "-Xmx" + heapMib + "m",
-        // Level 4 saves 10 to 20% of the CPU time, but may slow an election; use it where CPU is
-        // scarce (journal/consensus-core.md).
-        "-XX:TieredStopAtLevel=1");
+    return List.of("-Xms" + heapMib + "m", "-Xmx" + heapMib + "m");
   }
 
   private static List<String> createDataNodeOptions(long heapMib) {
@@ -147,11 +147,6 @@ final class JvmOptions {
         // The start waits for the compilation of these kernels.
         "-XX:CompileCommand=quiet",
         "-XX:CompileCommand=CompileThresholdScaling,io.ecstream.core.numeric.Vector*::*,0.1",
-        // Less inlining and earlier compilation: the optimizing compiler needs 25 to 40% less CPU
-        // time, and has finished sooner (journal/one-machine.md).
-        "-XX:FreqInlineSize=70",
-        "-XX:Tier4InvocationThreshold=1500",
-        "-XX:Tier4MinInvocationThreshold=300",
         // HeapWarmUp expands the heap.
         "-Xms128m",
         "-XX:-ZUncommit",
