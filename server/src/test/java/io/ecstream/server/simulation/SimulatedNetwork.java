@@ -1,5 +1,8 @@
 package io.ecstream.server.simulation;
 
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Multiset;
 import io.ecstream.server.runtime.Network;
 import io.ecstream.server.wire.NodeMessage;
 import java.util.ArrayList;
@@ -55,6 +58,8 @@ public final class SimulatedNetwork {
   private final Map<String, Long> idleNanosBySender = new HashMap<>();
 
   private final Map<String, Integer> manifestCountsBySink = new HashMap<>();
+  private final Multiset<NodeMessage.KindCase> sentKinds =
+      EnumMultiset.create(NodeMessage.KindCase.class);
 
   /** The next send of each of these kinds fails. */
   private final List<NodeMessage.KindCase> refusedKinds = new ArrayList<>();
@@ -158,6 +163,13 @@ public final class SimulatedNetwork {
     return manifestCountsBySink.getOrDefault(sinkId, 0);
   }
 
+  /** Returns the kinds of the messages between different nodes since the last call. */
+  Multiset<NodeMessage.KindCase> takeSentKinds() {
+    Multiset<NodeMessage.KindCase> kinds = ImmutableMultiset.copyOf(sentKinds);
+    sentKinds.clear();
+    return kinds;
+  }
+
   /** Returns the undo action. A message passes only the first bottleneck on its route. */
   Runnable addBottleneck(Bottleneck bottleneck) {
     bottlenecks.add(bottleneck);
@@ -197,6 +209,9 @@ public final class SimulatedNetwork {
 
   /** A delayed message may reach a later process of the receiver than the one it was sent to. */
   private void transmitMessage(String senderId, String receiverId, NodeMessage message) {
+    if (!senderId.equals(receiverId)) {
+      sentKinds.add(message.getKindCase());
+    }
     if (message.hasManifests()) {
       manifestCountsBySink.merge(
           receiverId, message.getManifests().getManifestsCount(), Integer::sum);
