@@ -34,6 +34,8 @@ import java.util.function.UnaryOperator;
 
 /** Builds the role of a node, and starts it once its {@link NodePreparation} is complete. */
 final class NodeAssembly {
+  private static final int MAX_API_THREAD_COUNT = 4;
+
   private final NodeProcess process;
   private final ClusterConfig config;
   private final NodeConfig node;
@@ -124,7 +126,9 @@ final class NodeAssembly {
 
   private void startApi(List<BindableService> services) {
     ApiServer.start(
-        EventLoops.createGroup("api", NodeProcess.getIoThreadCount(node.role())),
+        EventLoops.createGroup(
+            "api",
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_API_THREAD_COUNT)),
         node.toListenAddress(Objects.requireNonNull(node.apiAddress())),
         config.clusterId(),
         process.getCertificates(),

@@ -18,10 +18,12 @@ import io.ecstream.server.runtime.Role;
 import io.ecstream.server.security.NodeCertificates;
 import io.ecstream.server.security.TlsContexts;
 import io.ecstream.server.transport.EventLoops;
+import io.ecstream.server.transport.IoLoop;
 import io.ecstream.server.transport.NettyNetwork;
+import io.ecstream.server.transport.TransportThreads;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.netty.channel.EventLoopGroup;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -31,13 +33,14 @@ import org.jspecify.annotations.Nullable;
 
 /** What every role runs on: threads, network, metrics and the HTTP server. */
 final class NodeProcess {
-  private static final int MAX_IO_THREAD_COUNT = 4;
+  private static final int MAX_BULK_LOOP_COUNT = 2;
+  private static final int CORES_PER_BULK_LOOP = 4;
 
   private final ClusterConfig config;
   private final NodeConfig node;
   private final PrometheusMeterRegistry registry;
   private final @Nullable NodeCertificates certificates;
-  private final EventLoopGroup transportGroup;
+  private final TransportThreads transportThreads;
   private final NodeExecutors executors;
   private final NettyNetwork network;
   private final Environment environment;
@@ -53,23 +56,26 @@ final class NodeProcess {
       certificates.registerMeters(registry);
       certificates.startWatching();
     }
-    transportGroup = EventLoops.createGroup("transport", getIoThreadCount(node.role()));
-    executors =
-        node.role() == NodeRole.PROCESSOR || node.role() == NodeRole.CONTROLLER
-            ? NodeExecutors.createOnEventLoop(failureHandler, transportGroup.next())
-            : NodeExecutors.createPooled(failureHandler, registry);
+    boolean isDataNode = node.role() == NodeRole.SOURCE || node.role() == NodeRole.SINK;
+    transportThreads = TransportThreads.create(isDataNode ? getBulkLoopCount() : 0, failureHandler);
+    IoLoop roleLoop = transportThreads.mainLoop();
+    if (isDataNode) {
+      executors = NodeExecutors.createPooled(roleLoop, failureHandler);
+      FunctionCounter.builder("ecstream.role.busy", roleLoop, loop -> loop.getBusyNanos() / 1e9)
+          .description("Time that the role thread spent in messages, tasks and polls")
+          .baseUnit("seconds")
+          .register(registry);
+    } else {
+      executors = NodeExecutors.createSingleThreaded(roleLoop, failureHandler);
+    }
     network =
-        new NettyNetwork(
-            config, node.id(), certificates, transportGroup, executors.role(), registry);
+        new NettyNetwork(config, node.id(), certificates, transportThreads, roleLoop, registry);
     environment = new ProcessEnvironment(node.id(), executors, network, registry);
   }
 
-  static int getIoThreadCount(NodeRole role) {
-    return switch (role) {
-      case CONTROLLER, PROCESSOR -> 1;
-      case SOURCE, SINK ->
-          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_IO_THREAD_COUNT);
-    };
+  private static int getBulkLoopCount() {
+    return Math.clamp(
+        Runtime.getRuntime().availableProcessors() / CORES_PER_BULK_LOOP, 1, MAX_BULK_LOOP_COUNT);
   }
 
   ClusterConfig getConfig() {
@@ -124,8 +130,10 @@ final class NodeProcess {
     endpoints.put("/live", HealthEndpoint.createLivenessEndpoint(executors.role()));
     endpoints.put("/metrics", new MetricsEndpoint(registry, health));
     MonitoringServer.start(
-        // A scrape may delay one processor, which the code masks, but no other node's traffic.
-        node.role() == NodeRole.PROCESSOR ? transportGroup : EventLoops.createGroup("http", 1),
+        // A scrape must not delay heartbeats, which a processor does not send.
+        node.role() == NodeRole.PROCESSOR
+            ? transportThreads.setupGroup()
+            : EventLoops.createGroup("http", 1),
         httpAddress,
         certificates == null
             ? null

@@ -54,7 +54,6 @@ final class ProcessorWarmUp implements Network {
       warmUp.connection.deliverMessages();
       warmUp.role.poll();
     }
-    warmUp.connection.close();
   }
 
   @Override

@@ -1,7 +1,5 @@
 package io.ecstream.server.runtime;
 
-import io.micrometer.core.instrument.MeterRegistry;
-import io.netty.util.concurrent.EventExecutor;
 import java.lang.Thread.UncaughtExceptionHandler;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -21,11 +19,11 @@ public record NodeExecutors(
    */
   private static final int MAX_WORKER_COUNT = 4;
 
-  /** Returns a role thread, a few workers, and a thread for each blocking task in progress. */
+  /** Returns a few workers beside {@code role}, and a thread per blocking task in progress. */
   public static NodeExecutors createPooled(
-      UncaughtExceptionHandler failureHandler, MeterRegistry registry) {
+      RoleExecutor role, UncaughtExceptionHandler failureHandler) {
     return new NodeExecutors(
-        new RoleThread(createThreadFactory("role", failureHandler), registry),
+        role,
         Executors.newFixedThreadPool(
             Math.min(MAX_WORKER_COUNT, Runtime.getRuntime().availableProcessors()),
             createThreadFactory("worker", failureHandler)),
@@ -33,11 +31,10 @@ public record NodeExecutors(
         createBlockingExecutor(failureHandler));
   }
 
-  /** Returns executors that use {@code eventLoop}, except for blocking tasks. */
-  public static NodeExecutors createOnEventLoop(
-      UncaughtExceptionHandler failureHandler, EventExecutor eventLoop) {
-    RoleExecutor executor = new EventLoopRoleExecutor(eventLoop, failureHandler);
-    return new NodeExecutors(executor, executor, executor, createBlockingExecutor(failureHandler));
+  /** Returns executors that use the thread of {@code role}, except for blocking tasks. */
+  public static NodeExecutors createSingleThreaded(
+      RoleExecutor role, UncaughtExceptionHandler failureHandler) {
+    return new NodeExecutors(role, role, role, createBlockingExecutor(failureHandler));
   }
 
   private static Executor createBlockingExecutor(UncaughtExceptionHandler failureHandler) {

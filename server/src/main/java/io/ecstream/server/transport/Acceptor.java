@@ -23,11 +23,15 @@ import org.jspecify.annotations.Nullable;
 final class Acceptor extends ChannelInitializer<Channel> {
   private record ConnectionKey(String peerId, int connectionIndex) {}
 
-  private record Connection(Channel channel, SendQueue sendQueue) {}
+  private record AcceptedConnection(Channel channel, SendQueue sendQueue) {}
 
   private final NodeRole localRole;
   private final PipelineBuilder pipelineBuilder;
-  private final Map<ConnectionKey, Connection> connections = new ConcurrentHashMap<>();
+  private final Map<ConnectionKey, AcceptedConnection> connections = new ConcurrentHashMap<>();
+
+  /** The queue of each peer's connection 0. */
+  private final Map<String, SendQueue> sendQueues = new ConcurrentHashMap<>();
+
   private final HandshakeFailures handshakeFailures = new HandshakeFailures();
   private volatile Set<String> peerIds;
   private volatile boolean acceptsAnyPeer;
@@ -69,8 +73,7 @@ final class Acceptor extends ChannelInitializer<Channel> {
 
   /** Returns the queue of the connection that {@code peerId} has opened, if any. Thread-safe. */
   @Nullable SendQueue getSendQueue(String peerId) {
-    Connection connection = connections.get(new ConnectionKey(peerId, 0));
-    return connection == null ? null : connection.sendQueue();
+    return sendQueues.get(peerId);
   }
 
   Optional<String> findRejection() {
@@ -112,10 +115,20 @@ final class Acceptor extends ChannelInitializer<Channel> {
     // Only sources and sinks dial another role, and only controllers dial controllers besides.
     LinkType type = LinkType.selectType(NodeRole.SOURCE, localRole);
     ConnectionKey key = new ConnectionKey(peerId, handshake.getConnectionIndex());
-    Connection connection =
-        new Connection(channel, pipelineBuilder.startMessaging(channel, peerId, type));
-    Connection replaced = connections.put(key, connection);
-    channel.closeFuture().addListener(closed -> connections.remove(key, connection));
+    AcceptedConnection connection =
+        new AcceptedConnection(
+            channel, pipelineBuilder.startMessaging(channel, peerId, type, key.connectionIndex()));
+    AcceptedConnection replaced = connections.put(key, connection);
+    if (key.connectionIndex() == 0) {
+      sendQueues.put(peerId, connection.sendQueue());
+    }
+    channel
+        .closeFuture()
+        .addListener(
+            closed -> {
+              connections.remove(key, connection);
+              sendQueues.remove(peerId, connection.sendQueue());
+            });
     if (replaced != null) {
       replaced.channel().close();
     }

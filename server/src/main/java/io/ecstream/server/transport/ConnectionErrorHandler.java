@@ -1,6 +1,7 @@
 package io.ecstream.server.transport;
 
 import io.ecstream.protocol.CertificateValidity;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -35,27 +36,32 @@ final class ConnectionErrorHandler extends ChannelInboundHandlerAdapter {
   @Override
   @SuppressWarnings("FutureReturnValueIgnored")
   public void exceptionCaught(ChannelHandlerContext context, Throwable exception) {
+    recordError(context.channel(), exception);
+    // From the head of the pipeline: TLS would keep the socket open to flush a close_notify.
+    context.pipeline().firstContext().close();
+  }
+
+  /** Counts and logs an error, after which the caller closes {@code channel}. Thread-safe. */
+  void recordError(Channel channel, Throwable exception) {
     Throwable cause = exception.getCause();
     Throwable error = exception instanceof DecoderException && cause != null ? cause : exception;
     String description =
         error instanceof HandshakeException
             ? error.getMessage()
             : CertificateValidity.findHandshakeError(error).orElseGet(error::toString);
-    context.channel().attr(ERROR).setIfAbsent(description);
+    channel.attr(ERROR).setIfAbsent(description);
     if (error instanceof CorruptedFrameException) {
       metrics.corruptFrames.increment();
     }
     metrics.connectionErrors.increment();
     if (tryStartLogInterval(error.getClass())) {
-      String peerId = context.channel().attr(PEER_ID).get();
+      String peerId = channel.attr(PEER_ID).get();
       LOGGER.warn(
           "Closing the connection with {} at {}: {}",
           peerId == null ? "a peer" : peerId,
-          context.channel().remoteAddress(),
+          channel.remoteAddress(),
           description);
     }
-    // From the head of the pipeline: TLS would keep the socket open to flush a close_notify.
-    context.pipeline().firstContext().close();
   }
 
   private boolean tryStartLogInterval(Class<?> errorClass) {

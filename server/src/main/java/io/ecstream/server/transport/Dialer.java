@@ -11,6 +11,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
@@ -106,7 +107,7 @@ final class Dialer {
     ChannelFuture connect =
         new Bootstrap()
             .group(eventLoop)
-            .channelFactory((ChannelFactory<Channel>) EventLoops::createSocketChannel)
+            .channelFactory((ChannelFactory<Channel>) EpollSocketChannel::new)
             .disableResolver()
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, type.connectTimeoutMillis)
             // A dead peer is dialed often, so the real handlers are added only on success.
@@ -145,6 +146,6 @@ final class Dialer {
           "expected node '%s' at %s, found '%s'; check the addresses in cluster.yaml"
               .formatted(peerId, address, handshake.getSenderId()));
     }
-    sendQueue = pipelineBuilder.startMessaging(channel, peerId, type);
+    sendQueue = pipelineBuilder.startMessaging(channel, peerId, type, connectionIndex);
   }
 }

@@ -9,32 +9,21 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
-import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 
-/** Creates event loops and matching sockets: native epoll on Linux, NIO elsewhere. */
+/** Creates event loops and matching sockets, on epoll. */
 public final class EventLoops {
   private EventLoops() {}
 
   public static EventLoopGroup createGroup(String threadName, int threadCount) {
     return new MultiThreadIoEventLoopGroup(
-        threadCount,
-        new DefaultThreadFactory(threadName, true),
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        threadCount, new DefaultThreadFactory(threadName, true), EpollIoHandler.newFactory());
   }
 
   public static Class<? extends ServerChannel> getServerChannelType() {
-    return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
-  }
-
-  static Channel createSocketChannel() {
-    return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+    return EpollServerSocketChannel.class;
   }
 
   /**

@@ -2,108 +2,112 @@ package io.ecstream.server.transport;
 
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
-import io.ecstream.server.wire.Handshake;
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
- * Serializes messages as the frames that {@link FrameDecoder} reads, into pooled direct buffers of
- * bounded size: small messages share a buffer, and a large one needs no allocation of its own size.
+ * Serializes messages as the frames that {@link FrameDecoder} reads. Each thread has one encoder
+ * with one direct buffer: small messages share it, and a large one passes through it in parts,
+ * whose checksum is computed while they are cached.
  */
 final class FrameEncoder extends OutputStream {
-  private static final int MAX_BUFFER_BYTES = 256 << 10;
-
   /** Protobuf stages this many bytes, and passes the rest of a longer field through uncopied. */
-  private static final int STAGING_BYTES = 256;
+  private static final int STAGING_BYTES = 512;
 
-  private final Channel channel;
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+  private static final ThreadLocal<FrameEncoder> ENCODERS =
+      ThreadLocal.withInitial(FrameEncoder::new);
+
+  private final ByteBuffer buffer = ByteBuffer.allocateDirect(ThreadBuffers.TRANSFER_BYTES);
+  private final ByteBuffer checksumView = buffer.duplicate();
   private final CRC32C checksum = new CRC32C();
-  private long remainingBytes;
-  private ByteBuf buffer;
+  private CodedOutputStream serializer = CodedOutputStream.newInstance(this, STAGING_BYTES);
+  private ByteSink output = _ -> {};
 
-  private FrameEncoder(Channel channel, long totalBytes) {
-    this.channel = channel;
-    this.remainingBytes = totalBytes;
-    this.buffer = allocateBuffer();
+  /** The position from which the body in {@code buffer} is not in {@code checksum} yet. */
+  private int uncheckedPosition;
+
+  /** True after an exception, which may have left bytes in the serializer. */
+  private boolean isInsideBody;
+
+  private FrameEncoder() {}
+
+  /** Returns this thread's encoder, which writes to {@code output} until {@link #flush}. */
+  static FrameEncoder startEncoding(ByteSink output) {
+    FrameEncoder encoder = ENCODERS.get();
+    encoder.output = output;
+    encoder.buffer.clear();
+    if (encoder.isInsideBody) {
+      encoder.isInsideBody = false;
+      encoder.serializer = CodedOutputStream.newInstance(encoder, STAGING_BYTES);
+    }
+    return encoder;
   }
 
   static int getFrameBytes(MessageLite message) {
     return FrameDecoder.OVERHEAD_BYTES + message.getSerializedSize();
   }
 
-  static ChannelFuture writeHandshake(Channel channel, Handshake handshake) {
-    byte[] body = handshake.toByteArray();
-    return channel.writeAndFlush(
-        channel.alloc().directBuffer().writeInt(body.length).writeBytes(body));
+  void writeHeartbeat() throws IOException {
+    writeHeader(0);
   }
 
-  static ChannelFuture writeHeartbeat(Channel channel) {
-    return channel.writeAndFlush(
-        channel.alloc().directBuffer(2 * Integer.BYTES).writeInt(0).writeInt(~0));
-  }
-
-  /** Writes and flushes {@code messages}. The future completes when the socket has taken all. */
-  static ChannelFuture writeFrames(Channel channel, List<? extends MessageLite> messages) {
-    long totalBytes = 0;
-    for (MessageLite message : messages) {
-      totalBytes += getFrameBytes(message);
-    }
-    FrameEncoder encoder = new FrameEncoder(channel, totalBytes);
-    CodedOutputStream output = CodedOutputStream.newInstance(encoder, STAGING_BYTES);
-    try {
-      for (MessageLite message : messages) {
-        encoder.writeFrame(message, output);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return channel.writeAndFlush(encoder.buffer);
-  }
-
-  private void writeFrame(MessageLite message, CodedOutputStream output) throws IOException {
-    writeInteger(message.getSerializedSize());
-    writeInteger(~message.getSerializedSize());
+  void writeFrame(MessageLite message) throws IOException {
+    writeHeader(message.getSerializedSize());
     checksum.reset();
-    message.writeTo(output);
-    output.flush();
-    writeInteger((int) checksum.getValue());
-  }
-
-  private void writeInteger(int value) {
-    write(ByteBuffer.allocate(Integer.BYTES).putInt(value).array(), 0, Integer.BYTES);
+    uncheckedPosition = buffer.position();
+    isInsideBody = true;
+    message.writeTo(serializer);
+    serializer.flush();
+    isInsideBody = false;
+    updateChecksum();
+    reserveBytes(Integer.BYTES);
+    buffer.putInt((int) checksum.getValue());
   }
 
   @Override
-  public void write(int value) {
+  public void write(int value) throws IOException {
     write(new byte[] {(byte) value}, 0, 1);
   }
 
+  /** Takes bytes of the current body from the serializer. */
   @Override
-  @SuppressWarnings("FutureReturnValueIgnored") // A void promise reports to the pipeline.
-  public void write(byte[] bytes, int offset, int length) {
-    checksum.update(bytes, offset, length);
+  public void write(byte[] bytes, int offset, int length) throws IOException {
     int endIndex = offset + length;
     for (int index = offset; index < endIndex; ) {
-      if (!buffer.isWritable()) {
-        channel.write(buffer, channel.voidPromise());
-        buffer = allocateBuffer();
+      if (!buffer.hasRemaining()) {
+        updateChecksum();
+        flush();
       }
-      int byteCount = Math.min(endIndex - index, buffer.writableBytes());
-      buffer.writeBytes(bytes, index, byteCount);
+      int byteCount = Math.min(endIndex - index, buffer.remaining());
+      buffer.put(bytes, index, byteCount);
       index += byteCount;
     }
   }
 
-  private ByteBuf allocateBuffer() {
-    int capacity = (int) Math.min(remainingBytes, MAX_BUFFER_BYTES);
-    remainingBytes -= capacity;
-    return channel.alloc().directBuffer(capacity, capacity);
+  @Override
+  public void flush() throws IOException {
+    if (buffer.position() > 0) {
+      output.consumeBytes(buffer.flip());
+      buffer.clear();
+    }
+    uncheckedPosition = 0;
+  }
+
+  private void writeHeader(int bodyBytes) throws IOException {
+    reserveBytes(HEADER_BYTES);
+    buffer.putInt(bodyBytes).putInt(~bodyBytes);
+  }
+
+  private void reserveBytes(int byteCount) throws IOException {
+    if (buffer.remaining() < byteCount) {
+      flush();
+    }
+  }
+
+  private void updateChecksum() {
+    checksum.update(checksumView.limit(buffer.position()).position(uncheckedPosition));
   }
 }

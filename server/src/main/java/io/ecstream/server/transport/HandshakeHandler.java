@@ -3,12 +3,15 @@ package io.ecstream.server.transport;
 import io.ecstream.config.certificates.Identity;
 import io.ecstream.server.runtime.Checksums;
 import io.ecstream.server.wire.Handshake;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -17,8 +20,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends this node's handshake, verifies that of the peer, and then removes itself. Both sides send
  * before they verify and make the same checks, so both can report a mismatch.
+ *
+ * <p>A handshake is preceded by its length, in 4 big-endian bytes, and has its checksum in a field.
+ * That layout is the same in every release, so that a version mismatch can be reported.
  */
-final class HandshakeHandler extends ChannelInboundHandlerAdapter {
+final class HandshakeHandler extends ByteToMessageDecoder {
   /** Raising it prevents a rolling upgrade. Messages change with the cluster version instead. */
   static final int PROTOCOL_VERSION = 5;
 
@@ -61,7 +67,8 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
                         new SocketTimeoutException("no handshake within " + timeoutMillis + " ms")),
                 timeoutMillis,
                 TimeUnit.MILLISECONDS);
-    FrameEncoder.writeHandshake(context.channel(), addChecksum(localHandshake));
+    byte[] body = addChecksum(localHandshake).toByteArray();
+    context.writeAndFlush(context.alloc().directBuffer().writeInt(body.length).writeBytes(body));
   }
 
   static Handshake addChecksum(Handshake handshake) {
@@ -70,15 +77,28 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
   }
 
   @Override
-  public void handlerRemoved(ChannelHandlerContext context) {
+  protected void handlerRemoved0(ChannelHandlerContext context) {
     if (timer != null) {
       timer.cancel(false);
     }
   }
 
   @Override
-  public void channelRead(ChannelHandlerContext context, Object frame) throws IOException {
-    Handshake peer = Handshake.parseFrom((byte[]) frame);
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output)
+      throws IOException {
+    if (input.readableBytes() < Integer.BYTES || !context.channel().isOpen()) {
+      return;
+    }
+    int length = input.getInt(input.readerIndex());
+    FrameDecoder.requireLength(length, MAX_HANDSHAKE_BYTES);
+    if (input.readableBytes() >= Integer.BYTES + length) {
+      ByteBuf body = input.skipBytes(Integer.BYTES).readSlice(length);
+      completeHandshake(context, Handshake.parseFrom(ByteBufUtil.getBytes(body)));
+    }
+  }
+
+  private void completeHandshake(ChannelHandlerContext context, Handshake peer)
+      throws HandshakeException {
     context.channel().attr(ConnectionErrorHandler.PEER_ID).setIfAbsent(peer.getSenderId());
     checkField(peer, "protocol version", peer.getProtocolVersion(), PROTOCOL_VERSION);
     verifyChecksum(peer);

@@ -4,71 +4,78 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.server.wire.NodeMessage;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
- * Parses the frames of one connection on the I/O thread and hands the messages to the role thread.
- * It stops reading while too many bytes wait there, so TCP flow control slows the sender.
+ * Parses the frames of one connection on its loop. If that loop is the role thread, the role
+ * handles each message at once. Otherwise the messages are queued for it, and the connection stops
+ * reading while too many bytes wait, so TCP flow control slows the sender.
  */
-final class MessageReceiver extends ChannelInboundHandlerAdapter {
+final class MessageReceiver implements FrameDecoder.BodyHandler {
   /** The approximate heap size of a parsed message and its task, beyond the frame. */
   private static final int MESSAGE_OVERHEAD_BYTES = 256;
 
+  private final IoLoop loop;
   private final Executor roleExecutor;
   private final Consumer<NodeMessage> messageHandler;
   private final int maxQueuedBytes;
   private final TransportMetrics metrics;
   private final AtomicLong queuedBytes = new AtomicLong();
+  private Runnable spaceListener = () -> {};
 
   MessageReceiver(
+      IoLoop loop,
       Executor roleExecutor,
       Consumer<NodeMessage> messageHandler,
       int maxQueuedBytes,
       TransportMetrics metrics) {
+    this.loop = loop;
     this.roleExecutor = roleExecutor;
     this.messageHandler = messageHandler;
     this.maxQueuedBytes = maxQueuedBytes;
     this.metrics = metrics;
   }
 
+  /** {@code spaceListener} runs on the loop after {@link #isFull} has become false. */
+  void setSpaceListener(Runnable spaceListener) {
+    this.spaceListener = spaceListener;
+  }
+
+  boolean isFull() {
+    return queuedBytes.get() >= maxQueuedBytes;
+  }
+
   @Override
-  public void channelRead(ChannelHandlerContext context, Object input)
-      throws InvalidProtocolBufferException {
-    byte[] frame = (byte[]) input;
-    NodeMessage message = parseMessage(frame);
-    metrics.receivedBytes.add(FrameDecoder.OVERHEAD_BYTES + frame.length);
-    Channel channel = context.channel();
-    int heapBytes = frame.length + MESSAGE_OVERHEAD_BYTES;
-    if (queuedBytes.addAndGet(heapBytes) >= maxQueuedBytes) {
-      updateAutoRead(channel);
+  public void handleBody(byte[] body) throws InvalidProtocolBufferException {
+    NodeMessage message = parseMessage(body);
+    metrics.receivedBytes.add(FrameDecoder.OVERHEAD_BYTES + body.length);
+    if (roleExecutor.equals(loop)) {
+      loop.requestPoll();
+      messageHandler.accept(message);
+      return;
     }
+    int heapBytes = body.length + MESSAGE_OVERHEAD_BYTES;
+    queuedBytes.addAndGet(heapBytes);
     roleExecutor.execute(
         () -> {
           messageHandler.accept(message);
-          releaseBytes(channel, heapBytes);
+          releaseBytes(heapBytes);
         });
   }
 
-  /** The {@code bytes} fields of the result are views of {@code frame}. */
-  static NodeMessage parseMessage(byte[] frame) throws InvalidProtocolBufferException {
-    CodedInputStream input = UnsafeByteOperations.unsafeWrap(frame).newCodedInput();
+  /** The {@code bytes} fields of the result are views of {@code body}. */
+  static NodeMessage parseMessage(byte[] body) throws InvalidProtocolBufferException {
+    CodedInputStream input = UnsafeByteOperations.unsafeWrap(body).newCodedInput();
     input.enableAliasing(true);
     return NodeMessage.parser().parseFrom(input);
   }
 
-  private void releaseBytes(Channel channel, int byteCount) {
+  private void releaseBytes(int byteCount) {
     long previousBytes = queuedBytes.getAndAdd(-byteCount);
     if (previousBytes >= maxQueuedBytes && previousBytes - byteCount < maxQueuedBytes) {
-      channel.eventLoop().execute(() -> updateAutoRead(channel));
+      loop.execute(spaceListener);
     }
-  }
-
-  private void updateAutoRead(Channel channel) {
-    channel.config().setAutoRead(queuedBytes.get() < maxQueuedBytes);
   }
 }

@@ -26,8 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The {@link Network} over TCP. A node sends to a peer that it dials (see {@link LinkType}) on its
- * own connections, and to any other peer on the connection that the peer has opened. Shutting down
- * the event loop group closes all connections.
+ * own connections, and to any other peer on the connection that the peer has opened. Closing its
+ * {@link TransportThreads} closes all connections.
  */
 public final class NettyNetwork implements Network {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyNetwork.class);
@@ -55,18 +55,25 @@ public final class NettyNetwork implements Network {
       ClusterConfig config,
       String nodeId,
       @Nullable NodeCertificates certificates,
-      EventLoopGroup group,
+      TransportThreads threads,
       Executor roleExecutor,
       MeterRegistry registry) {
     this.config = config;
     this.localNode = config.getNode(nodeId);
-    this.group = group;
+    this.group = threads.setupGroup();
     this.roleExecutor = roleExecutor;
     this.metrics = new TransportMetrics(registry);
     this.versionGate = new VersionGate(roleExecutor, registry);
     this.pipelineBuilder =
         new PipelineBuilder(
-            config, nodeId, certificates, roleExecutor, this::deliverMessage, metrics, versionGate);
+            config,
+            nodeId,
+            certificates,
+            threads,
+            roleExecutor,
+            this::deliverMessage,
+            metrics,
+            versionGate);
     this.acceptor = new Acceptor(config, localNode.role(), pipelineBuilder);
   }
 

@@ -4,8 +4,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * Bounds the bytes of the frames that the connections of one I/O thread are reading. A new frame
- * evicts the oldest ones, so a sender that stops within a frame blocks no other. Not thread-safe.
+ * Bounds the bytes of the frames that the connections of one loop are reading. A new frame evicts
+ * the oldest ones, so a sender that stops within a frame blocks no other. Not thread-safe.
  */
 final class PartialFrames {
   private final long maxBytes;
@@ -29,7 +29,7 @@ final class PartialFrames {
 
   /** Does nothing if {@code decoder} has no frame, or if that was evicted. */
   void removeFrame(FrameDecoder decoder) {
-    Integer frameBytes = bytesByDecoder.remove(decoder);
+    Integer frameBytes = bytesByDecoder.isEmpty() ? null : bytesByDecoder.remove(decoder);
     totalBytes -= frameBytes == null ? 0 : frameBytes;
   }
 }

@@ -9,11 +9,10 @@ import io.ecstream.server.security.NodeCertificates;
 import io.ecstream.server.security.TlsContexts;
 import io.ecstream.server.wire.Handshake;
 import io.ecstream.server.wire.NodeMessage;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelPipeline;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslContext;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
@@ -24,19 +23,14 @@ import org.jspecify.annotations.Nullable;
  * Sets up the handlers of a connection.
  *
  * <pre>
- * at first:  [TLS] - FrameDecoder - HandshakeHandler - ConnectionErrorHandler
- * then:      [TLS] - [HeartbeatHandler] - FrameDecoder - MessageReceiver - ConnectionErrorHandler
+ * handshake:  [TLS] - HandshakeHandler - ConnectionErrorHandler
+ * then:       socket - Connection - [TlsRecords] - FrameDecoder - MessageReceiver
+ *             SendQueue - FrameEncoder - [TlsRecords] - SocketWriter - socket
  * </pre>
  */
 final class PipelineBuilder {
-  private static final String DECODER_NAME = "decoder";
   private static final String ERROR_HANDLER_NAME = "errors";
   private static final int ACCEPTED_HANDSHAKE_TIMEOUT_MILLIS = 10_000;
-  private static final int MIN_READ_BYTES = 2 << 10;
-  private static final int MAX_READ_BYTES = 256 << 10;
-
-  /** Bounds the time for which one busy connection delays the others of its event loop. */
-  private static final int MAX_READS_PER_PASS = 4;
 
   /**
    * Processor links have no heartbeats, which would wake every processor 40 times a second. The
@@ -52,10 +46,12 @@ final class PipelineBuilder {
    * A processor's heap is small, and independent of the number of nodes that send to it. This holds
    * two of the largest messages, or six full runs of rows that cannot be packed.
    */
-  private static final ThreadLocal<PartialFrames> PROCESSOR_FRAMES =
-      ThreadLocal.withInitial(() -> new PartialFrames(12 << 20));
+  private static final int MAX_PROCESSOR_FRAME_BYTES = 12 << 20;
 
-  private final boolean isProcessor;
+  private final NodeRole localRole;
+  private final TransportThreads threads;
+  private final HeartbeatTimer heartbeatTimer;
+  private final @Nullable PartialFrames partialFrames;
   private final ConfigComparison configComparison;
   private final VersionGate versionGate;
   private final Handshake handshake;
@@ -66,17 +62,23 @@ final class PipelineBuilder {
   private final BiConsumer<String, NodeMessage> messageHandler;
   private final TransportMetrics metrics;
   private final ConnectionErrorHandler errorHandler;
+  private int bulkConnectionCount;
 
   PipelineBuilder(
       ClusterConfig config,
       String nodeId,
       @Nullable NodeCertificates certificates,
+      TransportThreads threads,
       Executor roleExecutor,
       BiConsumer<String, NodeMessage> messageHandler,
       TransportMetrics metrics,
       VersionGate versionGate) {
     this.versionGate = versionGate;
-    this.isProcessor = config.getNode(nodeId).role() == NodeRole.PROCESSOR;
+    this.localRole = config.getNode(nodeId).role();
+    this.threads = threads;
+    this.heartbeatTimer = new HeartbeatTimer(threads.setupGroup().next());
+    this.partialFrames =
+        localRole == NodeRole.PROCESSOR ? new PartialFrames(MAX_PROCESSOR_FRAME_BYTES) : null;
     this.configComparison = new ConfigComparison(config, nodeId);
     this.handshake =
         Handshake.newBuilder()
@@ -140,39 +142,46 @@ final class PipelineBuilder {
               completion.acceptPeer(peer);
             });
     channel
-        .config()
-        .setRecvByteBufAllocator(
-            new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES)
-                .maxMessagesPerRead(MAX_READS_PER_PASS));
-    channel
         .pipeline()
-        .addLast(DECODER_NAME, new FrameDecoder())
         .addLast(ERROR_HANDLER_NAME, errorHandler)
         .addBefore(ERROR_HANDLER_NAME, null, handler);
   }
 
   /** Starts delivering the messages of {@code peerId}, and returns the queue for those to it. */
-  SendQueue startMessaging(Channel channel, String peerId, LinkType type) {
+  SendQueue startMessaging(Channel channel, String peerId, LinkType type, int connectionIndex) {
     channel.attr(ConnectionErrorHandler.PEER_ID).set(peerId);
-    ChannelPipeline pipeline = channel.pipeline();
-    FrameDecoder decoder = pipeline.get(FrameDecoder.class);
-    decoder.expectMessages(MAX_FRAME_BYTES);
-    if (isProcessor) {
-      decoder.limitPartialFrames(PROCESSOR_FRAMES.get());
-    }
-    pipeline.addBefore(
-        ERROR_HANDLER_NAME,
-        null,
+    EpollSocketChannel socket = (EpollSocketChannel) channel;
+    IoLoop loop = selectLoop(type, connectionIndex);
+    MessageReceiver receiver =
         new MessageReceiver(
+            loop,
             roleExecutor,
             message -> messageHandler.accept(peerId, message),
             type.maxReceiveQueueBytes,
-            metrics));
-    if (type != LinkType.PROCESSOR) {
-      pipeline.addBefore(DECODER_NAME, null, new HeartbeatHandler());
-    } else if (channel instanceof EpollSocketChannel socket) {
+            metrics);
+    FrameDecoder decoder = new FrameDecoder(MAX_FRAME_BYTES, partialFrames, receiver);
+    Connection connection =
+        new Connection(
+            socket, loop, decoder, receiver, type.maxSendQueueBytes, metrics, errorHandler);
+    if (type == LinkType.PROCESSOR) {
       socket.config().setTcpUserTimeout(PROCESSOR_TCP_USER_TIMEOUT_MILLIS);
+    } else {
+      heartbeatTimer.addConnection(connection);
+      channel.closeFuture().addListener(_ -> heartbeatTimer.removeConnection(connection));
     }
-    return new SendQueue(channel, type.maxSendQueueBytes, metrics);
+    channel.pipeline().addBefore(ERROR_HANDLER_NAME, null, new ConnectionTakeover(connection));
+    return connection.getSendQueue();
+  }
+
+  /**
+   * A source's link to a processor carries pieces, whereas a sink's carries the smaller replies.
+   */
+  private IoLoop selectLoop(LinkType type, int connectionIndex) {
+    boolean isBulk =
+        connectionIndex > 0 || (type == LinkType.PROCESSOR && localRole == NodeRole.SOURCE);
+    List<IoLoop> bulkLoops = threads.bulkLoops();
+    return isBulk && !bulkLoops.isEmpty()
+        ? bulkLoops.get(Math.floorMod(bulkConnectionCount++, bulkLoops.size()))
+        : threads.mainLoop();
   }
 }

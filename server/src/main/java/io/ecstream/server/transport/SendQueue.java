@@ -1,31 +1,62 @@
 package io.ecstream.server.transport;
 
 import io.ecstream.server.wire.NodeMessage;
-import io.netty.channel.Channel;
-import java.util.ArrayList;
-import java.util.List;
+import java.io.IOException;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The bounded outbound queue of one connection. Any thread offers messages. The I/O thread
- * serializes them in passes with one flush each, and starts a pass when the socket has taken the
- * previous one, so a slow peer holds little direct memory.
+ * The bounded outbound queue of one connection. Any thread offers messages, and none waits for
+ * another. Whoever finds the queue idle <em>claims</em> it, and has it written:
+ *
+ * <ul>
+ *   <li>The connection's loop writes at the end of its iteration, so messages share a system call.
+ *   <li>Another loop, such as the role thread with a record, passes the work to that loop.
+ *   <li>Any other thread, such as a worker with pieces, writes at once, while its data is cached.
+ * </ul>
+ *
+ * Messages are serialized in passes, and a pass starts when the socket has taken the previous one,
+ * so a slow peer holds little direct memory. The claim lasts until then.
  */
 final class SendQueue {
   private static final int TARGET_PASS_BYTES = 512 << 10;
 
-  private final Channel channel;
+  /** From this size on, sharing a system call saves less than the wait for it costs. */
+  private static final int MAX_DEFERRED_BYTES = 8 << 10;
+
+  private final Connection connection;
+  private final IoLoop loop;
+  private final SocketWriter socket;
   private final int maxQueuedBytes;
   private final TransportMetrics metrics;
   private final Queue<NodeMessage> messages = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
-  private final AtomicBoolean isWriting = new AtomicBoolean();
 
-  SendQueue(Channel channel, int maxQueuedBytes, TransportMetrics metrics) {
-    this.channel = channel;
+  /** The connection holds the first claim, until {@link #startWriting}. */
+  private final AtomicBoolean isClaimed = new AtomicBoolean(true);
+
+  private volatile boolean isHeartbeatDue;
+  private ByteSink output;
+  private boolean isClosed;
+
+  /** The bytes of the frames that the socket has not taken completely. */
+  private long passBytes;
+
+  /** Whether the loop holds the claim for the end of its iteration. For the loop's thread. */
+  private boolean isDeferred;
+
+  SendQueue(
+      Connection connection,
+      IoLoop loop,
+      SocketWriter socket,
+      int maxQueuedBytes,
+      TransportMetrics metrics) {
+    this.connection = connection;
+    this.loop = loop;
+    this.socket = socket;
+    this.output = socket;
     this.maxQueuedBytes = maxQueuedBytes;
     this.metrics = metrics;
   }
@@ -37,51 +68,117 @@ final class SendQueue {
   /** Queues {@code message}, of any size, unless the queue is already at its bound. */
   boolean offerMessage(NodeMessage message) {
     int frameBytes = FrameEncoder.getFrameBytes(message);
-    if (queuedBytes.getAndAdd(frameBytes) >= maxQueuedBytes) {
+    long previousBytes = queuedBytes.getAndAdd(frameBytes);
+    if (previousBytes >= maxQueuedBytes) {
       queuedBytes.addAndGet(-frameBytes);
       return false;
     }
     messages.add(message);
-    schedulePass();
+    if (loop.isCurrentThread()) {
+      if (!isDeferred && tryClaim()) {
+        isDeferred = true;
+        loop.deferWrite(this);
+      }
+      if (previousBytes + frameBytes > MAX_DEFERRED_BYTES) {
+        writeDeferredMessages();
+      }
+    } else if (tryClaim()) {
+      if (IoLoop.isOnAnyLoop()) {
+        loop.execute(this::writePass);
+      } else {
+        writePass();
+      }
+    }
     return true;
   }
 
-  private void schedulePass() {
-    if (!isWriting.get() && isWriting.compareAndSet(false, true)) {
-      channel.eventLoop().execute(this::writePass);
+  void offerHeartbeat() {
+    isHeartbeatDue = true;
+    if (tryClaim()) {
+      writePass();
     }
   }
 
-  private void writePass() {
-    List<NodeMessage> pass = new ArrayList<>();
-    long passBytes = 0;
-    NodeMessage message;
-    while (passBytes < TARGET_PASS_BYTES && (message = messages.poll()) != null) {
-      pass.add(message);
-      passBytes += FrameEncoder.getFrameBytes(message);
+  /** Encrypts all messages. Call it before {@link #startWriting}. */
+  synchronized void enableTls(TlsRecords tls) {
+    output = plaintext -> tls.encryptBytes(plaintext, socket);
+  }
+
+  void startWriting() {
+    writePass();
+  }
+
+  /** For the loop's thread. */
+  void writeDeferredMessages() {
+    if (isDeferred) {
+      isDeferred = false;
+      writePass();
     }
-    long writtenBytes = passBytes;
+  }
+
+  /** Continues the pass for which {@link Connection#awaitWritability} was called. */
+  void resumePass() {
+    writePass();
+  }
+
+  /** Drops all messages. After it has returned, no thread uses the socket or the TLS session. */
+  synchronized void close() {
+    isClosed = true;
+    socket.discardPendingBytes();
+    messages.clear();
+    metrics.droppedBytes.add(queuedBytes.get());
+  }
+
+  private boolean tryClaim() {
+    return !isClaimed.get() && isClaimed.compareAndSet(false, true);
+  }
+
+  /** Requires the claim, and releases it or passes it to the loop. */
+  private synchronized void writePass() {
+    if (isClosed) {
+      return;
+    }
     try {
-      FrameEncoder.writeFrames(channel, pass)
-          .addListener(write -> finishPass(writtenBytes, write.isSuccess()));
+      if (socket.hasPendingBytes()) {
+        socket.writePendingBytes();
+      } else {
+        encodeMessages();
+      }
+    } catch (IOException e) {
+      // Like the end of the input, this only shows that the peer has closed the connection.
+      connection.close();
+      return;
     } catch (RuntimeException | OutOfMemoryError failure) {
       // Part of a frame may have been written, so the connection is unusable.
-      channel.pipeline().fireExceptionCaught(failure);
+      connection.closeOnError(failure);
+      return;
+    }
+    if (socket.hasPendingBytes()) {
+      connection.awaitWritability();
+      return;
+    }
+    queuedBytes.addAndGet(-passBytes);
+    metrics.sentBytes.add(passBytes);
+    passBytes = 0;
+    isClaimed.set(false);
+    if (!messages.isEmpty() && tryClaim()) {
+      loop.execute(this::writePass);
     }
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored")
-  private void finishPass(long passBytes, boolean isWritten) {
-    queuedBytes.addAndGet(-passBytes);
-    if (isWritten) {
-      metrics.sentBytes.add(passBytes);
-    } else {
-      metrics.droppedBytes.add(passBytes);
-      channel.close();
+  private void encodeMessages() throws IOException {
+    FrameEncoder encoder = FrameEncoder.startEncoding(output);
+    NodeMessage message;
+    while (passBytes < TARGET_PASS_BYTES && (message = messages.poll()) != null) {
+      passBytes += FrameEncoder.getFrameBytes(message);
+      encoder.writeFrame(message);
     }
-    isWriting.set(false);
-    if (!messages.isEmpty()) {
-      schedulePass();
+    if (isHeartbeatDue) {
+      isHeartbeatDue = false;
+      if (passBytes == 0) {
+        encoder.writeHeartbeat();
+      }
     }
+    encoder.flush();
   }
 }

@@ -98,14 +98,12 @@ final class VersionGate {
     }
     synchronized (this) {
       appliedVersion = version;
-      // On the channel's own event loop, a close removes its entry at once.
-      Map.copyOf(peerIdsByChannel)
-          .forEach(
-              (channel, peerId) -> {
-                if (isOutdated(peerId)) {
-                  channel.close();
-                }
-              });
+      peerIdsByChannel.forEach(
+          (channel, peerId) -> {
+            if (isOutdated(peerId)) {
+              channel.close();
+            }
+          });
     }
   }
 

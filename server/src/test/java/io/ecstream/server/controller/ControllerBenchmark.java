@@ -14,11 +14,10 @@ import io.ecstream.server.runtime.ProcessEnvironment;
 import io.ecstream.server.runtime.Role;
 import io.ecstream.server.storage.FileDisk;
 import io.ecstream.server.storage.NodeStorage;
-import io.ecstream.server.transport.EventLoops;
 import io.ecstream.server.transport.NettyNetwork;
+import io.ecstream.server.transport.TransportThreads;
 import io.ecstream.server.wire.NodeMessage;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.netty.channel.EventLoopGroup;
 import java.nio.file.Path;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -41,11 +40,11 @@ final class ControllerBenchmark implements Role {
 
   private ControllerBenchmark(ClusterConfig config, NodeConfig node) {
     SimpleMeterRegistry registry = new SimpleMeterRegistry();
-    EventLoopGroup group = EventLoops.createGroup("io", 1);
-    NodeExecutors executors =
-        NodeExecutors.createOnEventLoop((_, failure) -> failure.printStackTrace(), group.next());
+    Thread.UncaughtExceptionHandler handler = (_, failure) -> failure.printStackTrace();
+    TransportThreads threads = TransportThreads.create(0, handler);
+    NodeExecutors executors = NodeExecutors.createSingleThreaded(threads.mainLoop(), handler);
     NettyNetwork network =
-        new NettyNetwork(config, node.id(), null, group, executors.role(), registry);
+        new NettyNetwork(config, node.id(), null, threads, executors.role(), registry);
     Environment environment = new ProcessEnvironment(node.id(), executors, network, registry);
     NodeStorage storage = NodeStorage.open(environment, new FileDisk(node.dataDirectory()));
     replica = new MetadataReplica(environment, config, storage.historyLog());

@@ -5,13 +5,12 @@ import static io.ecstream.server.transport.SocketFixtures.createNode;
 import static io.ecstream.server.transport.SocketFixtures.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ecstream.server.transport.EventLoops;
 import io.ecstream.server.transport.NettyNetwork;
 import io.ecstream.server.transport.SocketFixtures;
+import io.ecstream.server.transport.TransportThreads;
 import io.ecstream.server.wire.NodeMessage;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.netty.channel.EventLoopGroup;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,7 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ProcessEnvironmentTest {
   private static final long LONG_DELAY_NANOS = TimeUnit.HOURS.toNanos(1);
 
-  private final EventLoopGroup group = EventLoops.createGroup("test", 1);
+  private final TransportThreads threads;
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private final Set<Thread> roleThreads = ConcurrentHashMap.newKeySet();
   private final AtomicInteger pollCount = new AtomicInteger();
@@ -38,16 +37,17 @@ class ProcessEnvironmentTest {
   ProcessEnvironmentTest(boolean isSingleThreaded) {
     MeterRegistry registry = new SimpleMeterRegistry();
     Thread.UncaughtExceptionHandler handler = (thread, exception) -> failure.complete(exception);
+    threads = TransportThreads.create(0, handler);
     NodeExecutors executors =
         isSingleThreaded
-            ? NodeExecutors.createOnEventLoop(handler, group.next())
-            : NodeExecutors.createPooled(handler, registry);
+            ? NodeExecutors.createSingleThreaded(threads.mainLoop(), handler)
+            : NodeExecutors.createPooled(threads.mainLoop(), handler);
     Network network =
         new NettyNetwork(
             createConfig(null, createNode("sink-0")),
             "sink-0",
             null,
-            group,
+            threads,
             executors.role(),
             registry);
     environment = new ProcessEnvironment("sink-0", executors, network, registry);
@@ -57,8 +57,7 @@ class ProcessEnvironmentTest {
 
   @AfterEach
   void stopThreads() {
-    group.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
-    roleThreads.forEach(Thread::interrupt);
+    threads.close();
   }
 
   @Test

@@ -2,76 +2,110 @@ package io.ecstream.server.transport;
 
 import static io.ecstream.server.transport.NetworkNode.createMessage;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ecstream.server.runtime.Network;
 import io.ecstream.server.wire.NodeMessage;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.CorruptedFrameException;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FrameDecoderTest {
   private static final NodeMessage MESSAGE = createMessage(1, 300);
 
-  private final TransportMetrics metrics = new TransportMetrics(new SimpleMeterRegistry());
-  private final ConnectionErrorHandler errorHandler = new ConnectionErrorHandler(metrics);
-
   private final PartialFrames partialFrames = new PartialFrames(2L * MESSAGE.getSerializedSize());
 
-  @Test
-  void decodesAFrameThatArrivesByteByByte() {
-    EmbeddedChannel receiver = createReceiver();
-    for (byte value : encodeFrame(MESSAGE)) {
-      receiver.writeInbound(Unpooled.wrappedBuffer(new byte[] {value}));
+  private final class Receiver {
+    final List<NodeMessage> messages = new ArrayList<>();
+    final FrameDecoder decoder =
+        new FrameDecoder(
+            Network.MAX_MESSAGE_BYTES,
+            partialFrames,
+            body -> messages.add(NodeMessage.parseFrom(body)));
+
+    void receiveBytes(byte[] bytes, int startIndex, int endIndex) throws IOException {
+      decoder.consumeBytes(ByteBuffer.wrap(bytes, startIndex, endIndex - startIndex));
     }
-    assertThat(receiver.<byte[]>readInbound()).isEqualTo(MESSAGE.toByteArray());
   }
 
   @Test
-  void anyFlippedBitClosesTheConnectionAndIsCounted() {
+  void decodesAFrameThatArrivesByteByByte() throws IOException {
+    Receiver receiver = new Receiver();
+    byte[] frame = encodeFrame(MESSAGE);
+    for (int index = 0; index < frame.length; index++) {
+      receiver.receiveBytes(frame, index, index + 1);
+    }
+    assertThat(receiver.messages).containsExactly(MESSAGE);
+  }
+
+  @Test
+  void decodesFramesWhoseFieldsMeetTheEndOfTheEncodersBuffer() throws IOException {
+    for (int shortfall = 0; shortfall < 48; shortfall++) {
+      NodeMessage large = createMessage(2, ThreadBuffers.TRANSFER_BYTES - shortfall);
+      Receiver receiver = new Receiver();
+      FrameEncoder encoder = FrameEncoder.startEncoding(receiver.decoder);
+      encoder.writeFrame(large);
+      encoder.writeHeartbeat();
+      encoder.writeFrame(MESSAGE);
+      encoder.flush();
+      assertThat(receiver.messages.equals(List.of(large, MESSAGE))).as("%d", shortfall).isTrue();
+    }
+  }
+
+  @Test
+  void aFailedWriteLeavesNoBytesForTheNextConnectionOfTheThread() throws IOException {
+    FrameEncoder failing =
+        FrameEncoder.startEncoding(
+            _ -> {
+              throw new IOException("expected by the test");
+            });
+    failing.writeFrame(createMessage(2, ThreadBuffers.TRANSFER_BYTES - 100));
+    assertThatThrownBy(() -> failing.writeFrame(MESSAGE)).isInstanceOf(IOException.class);
+
+    Receiver receiver = new Receiver();
+    receiver.decoder.consumeBytes(ByteBuffer.wrap(encodeFrame(MESSAGE)));
+    assertThat(receiver.messages).containsExactly(MESSAGE);
+  }
+
+  @Test
+  void anyFlippedBitIsReportedAsCorruption() throws IOException {
     int bitCount = FrameEncoder.getFrameBytes(MESSAGE) * Byte.SIZE;
     for (int bitIndex = 0; bitIndex < bitCount; bitIndex++) {
       byte[] frame = encodeFrame(MESSAGE);
       frame[bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
-      EmbeddedChannel receiver = createReceiver();
-      receiver.writeInbound(Unpooled.wrappedBuffer(frame));
-      assertThat(receiver.inboundMessages()).as("bit %d", bitIndex).isEmpty();
-      assertThat(receiver.isOpen()).as("bit %d", bitIndex).isFalse();
+      Receiver receiver = new Receiver();
+      assertThatThrownBy(() -> receiver.receiveBytes(frame, 0, frame.length), "bit %d", bitIndex)
+          .isInstanceOf(CorruptedFrameException.class);
+      assertThat(receiver.messages).as("bit %d", bitIndex).isEmpty();
     }
-    assertThat(metrics.corruptFrames.sum()).isEqualTo(bitCount);
   }
 
   @Test
-  void aFrameBeyondTheTotalBoundEvictsOnlyTheOldestPartialFrame() {
+  void aFrameBeyondTheTotalBoundEvictsOnlyTheOldestPartialFrame() throws IOException {
     byte[] frame = encodeFrame(MESSAGE);
-    List<EmbeddedChannel> receivers = List.of(createReceiver(), createReceiver(), createReceiver());
-    receivers.forEach(receiver -> receiver.writeInbound(Unpooled.wrappedBuffer(frame, 0, 100)));
-    receivers.forEach(
-        receiver -> receiver.writeInbound(Unpooled.wrappedBuffer(frame, 100, frame.length - 100)));
-    assertThat(receivers)
-        .map(receiver -> receiver.inboundMessages().size())
-        .containsExactly(0, 1, 1);
+    List<Receiver> receivers = List.of(new Receiver(), new Receiver(), new Receiver());
+    for (Receiver receiver : receivers) {
+      receiver.receiveBytes(frame, 0, 100);
+    }
+    for (Receiver receiver : receivers) {
+      receiver.receiveBytes(frame, 100, frame.length);
+    }
+    assertThat(receivers).map(receiver -> receiver.messages.size()).containsExactly(0, 1, 1);
 
-    receivers.getFirst().writeInbound(Unpooled.wrappedBuffer(frame));
-    assertThat(receivers.getFirst().<byte[]>readInbound()).isEqualTo(MESSAGE.toByteArray());
+    receivers.getFirst().receiveBytes(frame, 0, frame.length);
+    assertThat(receivers.getFirst().messages).containsExactly(MESSAGE);
   }
 
-  private EmbeddedChannel createReceiver() {
-    FrameDecoder decoder = new FrameDecoder();
-    decoder.limitPartialFrames(partialFrames);
-    decoder.expectMessages(Network.MAX_MESSAGE_BYTES);
-    return new EmbeddedChannel(decoder, errorHandler);
-  }
-
-  private static byte[] encodeFrame(NodeMessage message) {
-    EmbeddedChannel sender = new EmbeddedChannel();
-    FrameEncoder.writeFrames(sender, List.of(message)).syncUninterruptibly();
-    ByteBuf buffer = sender.readOutbound();
-    byte[] frame = ByteBufUtil.getBytes(buffer);
-    buffer.release();
-    return frame;
+  private static byte[] encodeFrame(NodeMessage message) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    FrameEncoder encoder = FrameEncoder.startEncoding(Channels.newChannel(output)::write);
+    encoder.writeFrame(message);
+    encoder.flush();
+    return output.toByteArray();
   }
 }

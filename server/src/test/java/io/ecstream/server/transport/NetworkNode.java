@@ -7,7 +7,6 @@ import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.StoreRecord;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.netty.channel.EventLoopGroup;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
@@ -25,7 +24,8 @@ final class NetworkNode implements AutoCloseable {
 
   final NettyNetwork network;
 
-  private final EventLoopGroup group = EventLoops.createGroup("test", 2);
+  private final TransportThreads threads =
+      TransportThreads.create(2, (_, failure) -> failure.printStackTrace());
   private final MeterRegistry registry = new SimpleMeterRegistry();
   private final BlockingQueue<Runnable> roleTasks = new LinkedBlockingQueue<>();
   private final Queue<Delivery> deliveries = new ArrayDeque<>();
@@ -36,9 +36,10 @@ final class NetworkNode implements AutoCloseable {
             config,
             nodeId,
             NodeCertificates.readIfConfigured(config, nodeId),
-            group,
+            threads,
             roleTasks::add,
             registry);
+    threads.mainLoop().startWithoutRole();
     network.start((senderId, message) -> deliveries.add(new Delivery(senderId, message)));
   }
 
@@ -77,6 +78,6 @@ final class NetworkNode implements AutoCloseable {
 
   @Override
   public void close() {
-    group.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+    threads.close();
   }
 }

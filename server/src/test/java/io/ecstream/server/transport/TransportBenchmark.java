@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 final class TransportBenchmark {
   private static final Duration ROUND_DURATION = Duration.ofSeconds(2);
   private static final int ROUND_COUNT = 3;
-  private static final int IO_THREAD_COUNT = 8;
+  private static final int BULK_LOOP_COUNT = 2;
 
   /** Larger than the processor's caches, so that the payload is read from memory. */
   private static final int WORKING_SET_BYTES = 256 << 20;
@@ -67,12 +67,15 @@ final class TransportBenchmark {
 
   private static NettyNetwork startNetwork(
       ClusterConfig config, String nodeId, BiConsumer<String, NodeMessage> messageHandler) {
+    TransportThreads threads =
+        TransportThreads.create(BULK_LOOP_COUNT, (_, failure) -> failure.printStackTrace());
+    threads.mainLoop().startWithoutRole();
     NettyNetwork network =
         new NettyNetwork(
             config,
             nodeId,
             NodeCertificates.readIfConfigured(config, nodeId),
-            EventLoops.createGroup(nodeId, IO_THREAD_COUNT),
+            threads,
             Runnable::run,
             new SimpleMeterRegistry());
     network.start(messageHandler);

@@ -1,0 +1,212 @@
+package io.ecstream.server.transport;
+
+import io.ecstream.server.runtime.Role;
+import io.ecstream.server.runtime.RoleExecutor;
+import io.netty.channel.IoEvent;
+import io.netty.channel.IoHandler;
+import io.netty.channel.IoHandlerContext;
+import io.netty.channel.IoRegistration;
+import io.netty.channel.epoll.EpollIoEvent;
+import io.netty.channel.epoll.EpollIoHandle;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollIoOps;
+import io.netty.channel.unix.FileDescriptor;
+import io.netty.util.concurrent.ThreadAwareExecutor;
+import java.lang.Thread.UncaughtExceptionHandler;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A thread that serves connections and tasks, and optionally a role. One iteration waits for a
+ * socket, a task or the role's deadline; reads the ready connections; runs the tasks; polls the
+ * role; and writes what all of that has sent, with one system call per connection.
+ *
+ * <p>Tasks wait until the loop is started. An exception ends the thread, and reaches its handler.
+ */
+public final class IoLoop implements RoleExecutor, AutoCloseable {
+  /** Bounds the delay of reads and timed work under a continuous stream of tasks. */
+  private static final int MAX_TASKS_PER_ITERATION = 128;
+
+  /** The value by which {@link IoHandlerContext#deadlineNanos} asks for no timeout. */
+  private static final long NO_DEADLINE = -1;
+
+  private final Thread thread;
+  private final IoHandler epoll;
+  private final Context context = new Context();
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final Queue<Registration> readyRegistrations = new ArrayDeque<>();
+  private final Queue<SendQueue> unwrittenQueues = new ArrayDeque<>();
+  private @Nullable Role role;
+  private long pollDeadlineNanos = NO_DEADLINE;
+  private boolean isPollRequested;
+  private boolean isClosed;
+  private volatile long busyNanos;
+
+  public IoLoop(String threadName, UncaughtExceptionHandler failureHandler) {
+    thread = new LoopThread(this::runLoop, threadName);
+    thread.setDaemon(true);
+    thread.setUncaughtExceptionHandler(failureHandler);
+    epoll = EpollIoHandler.newFactory().newHandler(context);
+  }
+
+  /** Returns whether the caller runs on any loop. */
+  static boolean isOnAnyLoop() {
+    return Thread.currentThread() instanceof LoopThread;
+  }
+
+  @Override
+  public void start(Role role) {
+    this.role = role;
+    pollDeadlineNanos = System.nanoTime();
+    thread.start();
+  }
+
+  public void startWithoutRole() {
+    thread.start();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(task);
+    epoll.wakeup();
+  }
+
+  /** Returns the time that the thread has not spent waiting. Thread-safe. */
+  public long getBusyNanos() {
+    return busyNanos;
+  }
+
+  /** Closes the connections of a started loop, and waits for its thread to end. */
+  @Override
+  public void close() {
+    execute(() -> isClosed = true);
+    try {
+      thread.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  boolean isCurrentThread() {
+    return Thread.currentThread() == thread;
+  }
+
+  /** Polls the role in this iteration. For the loop's thread, as are the following methods. */
+  void requestPoll() {
+    isPollRequested = true;
+  }
+
+  /** Writes {@code queue} at the end of this iteration. */
+  void deferWrite(SendQueue queue) {
+    unwrittenQueues.add(queue);
+  }
+
+  /** Reports the readiness of {@code socket} to {@code connection}, level-triggered. */
+  IoRegistration registerSocket(FileDescriptor socket, Connection connection) {
+    try {
+      return epoll.register(new Registration(socket, connection));
+    } catch (Exception e) {
+      throw new IllegalStateException("cannot register a socket with epoll", e);
+    }
+  }
+
+  private void runLoop() {
+    epoll.initialize();
+    while (!isClosed) {
+      runIteration();
+    }
+    epoll.prepareToDestroy();
+    epoll.destroy();
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only this thread writes busyNanos.
+  private void runIteration() {
+    epoll.run(context);
+    long startNanos = System.nanoTime();
+    for (Registration ready; (ready = readyRegistrations.poll()) != null; ) {
+      ready.connection.handleReadiness(ready.readyOperations);
+    }
+    runTasks();
+    if (role != null && (isPollRequested || startNanos - pollDeadlineNanos >= 0)) {
+      isPollRequested = false;
+      long delayNanos = role.poll();
+      pollDeadlineNanos = System.nanoTime() + delayNanos;
+    }
+    for (SendQueue queue; (queue = unwrittenQueues.poll()) != null; ) {
+      queue.writeDeferredMessages();
+    }
+    busyNanos += System.nanoTime() - startNanos;
+  }
+
+  private void runTasks() {
+    Runnable task;
+    for (int count = 0; count < MAX_TASKS_PER_ITERATION && (task = tasks.poll()) != null; count++) {
+      isPollRequested = true;
+      task.run();
+    }
+  }
+
+  private static final class LoopThread extends Thread {
+    LoopThread(Runnable task, String name) {
+      super(task, name);
+    }
+  }
+
+  /** What Netty's epoll wrapper needs to know of this loop. */
+  private final class Context implements IoHandlerContext, ThreadAwareExecutor {
+    @Override
+    public boolean canBlock() {
+      return tasks.isEmpty();
+    }
+
+    @Override
+    public long delayNanos(long currentTimeNanos) {
+      return Math.max(0, pollDeadlineNanos - System.nanoTime());
+    }
+
+    @Override
+    public long deadlineNanos() {
+      return pollDeadlineNanos;
+    }
+
+    @Override
+    public boolean isExecutorThread(Thread other) {
+      return other == thread;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      IoLoop.this.execute(task);
+    }
+  }
+
+  private final class Registration implements EpollIoHandle {
+    final FileDescriptor socket;
+    final Connection connection;
+    EpollIoOps readyOperations = EpollIoOps.NONE;
+
+    Registration(FileDescriptor socket, Connection connection) {
+      this.socket = socket;
+      this.connection = connection;
+    }
+
+    @Override
+    public FileDescriptor fd() {
+      return socket;
+    }
+
+    /** Only records the event, because the caller would catch an exception of the role. */
+    @Override
+    public void handle(IoRegistration registration, IoEvent event) {
+      readyOperations = ((EpollIoEvent) event).ops();
+      readyRegistrations.add(this);
+    }
+
+    @Override
+    public void close() {
+      connection.close();
+    }
+  }
+}
