@@ -33,7 +33,7 @@ public final class JobCommand {
         "Print a job file with the features, offsets, scales and categories of a CSV.",
         "Each numeric column becomes a standardized feature, and 0/1 columns stay unscaled."
             + " The frequent values of a text column become its categories."
-            + " The model starts as the best constant, and the optimizer is AdaGrad."
+            + " The model starts as the best constant, and the optimizer is adaptive."
       })
   void printJob(
       @Parameters(

@@ -10,15 +10,15 @@ import java.math.MathContext;
 import java.util.List;
 
 /**
- * Derives the initial model and the optimizer. AdaGrad shrinks the steps of a feature that outgrows
- * its scale in later data, where SGD diverges. Its steps shrink too fast to reach a distant
- * intercept, so the model starts as the best constant. journal/default-quality.md and
- * journal/categories.md have the measurements.
+ * Derives the initial model and the optimizer. The adaptive one follows a feature that outgrows its
+ * scale in later data, where SGD diverges. Its steps shrink too fast to reach a distant intercept,
+ * so the model starts as the best constant. journal/default-quality.md and journal/categories.md
+ * have the measurements.
  *
  * @param squareSum the sum of the features' mean squares after scaling
  */
 record TrainingDefaults(List<Feature> features, double squareSum) {
-  // About how far AdaGrad's first update moves a margin, in log odds or in label deviations.
+  // About how far the first update moves a margin, in log odds or in label deviations.
   private static final double FIRST_LOGISTIC_STEP = 0.4;
   private static final double FIRST_SQUARED_STEP = 0.3;
 
@@ -72,7 +72,7 @@ record TrainingDefaults(List<Feature> features, double squareSum) {
         intercept,
         loss,
         new OptimizerSettings(
-            OptimizerSettings.Type.ADAGRAD,
+            OptimizerSettings.Type.ADAPTIVE,
             BigDecimal.valueOf(learningRate).round(new MathContext(2)).doubleValue(),
             0,
             0,

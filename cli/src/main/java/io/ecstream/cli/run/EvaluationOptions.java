@@ -12,7 +12,7 @@ final class EvaluationOptions {
   @Option(
       names = "--optimizer",
       split = ",",
-      paramLabel = "sgd|adagrad|ftrl",
+      paramLabel = "sgd|adagrad|ftrl|adaptive",
       description = "One or more optimizers to compare. Default: the job's.")
   private List<OptimizerSettings.Type> optimizerTypes = new ArrayList<>();
 
@@ -52,7 +52,7 @@ final class EvaluationOptions {
     List<Job> jobs = new ArrayList<>();
     for (OptimizerSettings.Type type :
         optimizerTypes.isEmpty() ? List.of(base.type()) : optimizerTypes) {
-      // The rates of the adaptive optimizers have the same unit, and that of SGD has another.
+      // The rate of SGD has another unit than those of the other optimizers.
       boolean hasSameRateUnit =
           (type == OptimizerSettings.Type.SGD) == (base.type() == OptimizerSettings.Type.SGD);
       double defaultRate = hasSameRateUnit ? base.learningRate() : type.getDefaultLearningRate();

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The derived job beats a constant on ordinary data, and {@code run} says when it does not. */
 class DefaultQualityTest {
@@ -86,7 +87,6 @@ class DefaultQualityTest {
   }
 
   @Test
-  @ExpectedFailure("a counter outgrows the scale that job init derives from the first rows")
   void learnsBesideACounterLongAfterTheFileOfJobInit() throws IOException {
     IntFunction<String> formatRow =
         row -> {
@@ -100,6 +100,25 @@ class DefaultQualityTest {
             runSuccessfully("job", "init", writeRows(header, 100, formatRow)).output());
     assertThat(measureRelativeLoss(writeRows(header, 50_000, formatRow), "--job", job))
         .isLessThan(1);
+  }
+
+  /** The best possible model has about 0.96. */
+  @ParameterizedTest
+  @ValueSource(doubles = {1e-3, 1, 1e3})
+  void learnsAFeatureAtAnyScale(double factor) throws IOException {
+    Path job =
+        Files.writeString(
+            directory.resolve("job.yaml"),
+            "{features: [{name: x}], initial_model: {intercept: -1}, optimizer: {type: adaptive, learning_rate: 0.28}, batch: {max_events: 20}}");
+    Path input =
+        writeRows(
+            "label,x",
+            30_000,
+            _ -> {
+              double x = random.nextGaussian();
+              return drawLabel(0.5 * x - 1) + "," + factor * x;
+            });
+    assertThat(measureRelativeLoss(input, "--job", job)).isLessThan(0.97);
   }
 
   @Test

@@ -21,7 +21,11 @@ record AdagradOptimizer(double learningRate, double l2) implements Optimizer {
 
   @Override
   public void applyUpdate(
-      double[] coefficients, double[] state, double[] gradient, int labelledCount) {
+      double[] coefficients,
+      double[] state,
+      double[] gradient,
+      FeatureMagnitudes magnitudes,
+      int labelledCount) {
     for (int index = 0; index < coefficients.length; index++) {
       double penalty = index == coefficients.length - 1 ? 0 : labelledCount * l2;
       double slope = gradient[index] + penalty * coefficients[index];

@@ -90,4 +90,11 @@ final class ColumnBlock implements GradientBlock {
         lowDigits,
         0);
   }
+
+  @Override
+  public void measureFeatures(double[] labels, FeatureMagnitudes magnitudes) {
+    for (int feature = 0; feature < columns.length; feature++) {
+      magnitudes.addValues(feature, columns[feature], firstRow, 1, labels, rowCount);
+    }
+  }
 }

@@ -30,7 +30,11 @@ record FtrlOptimizer(double learningRate, double l1, double l2) implements Optim
 
   @Override
   public void applyUpdate(
-      double[] coefficients, double[] state, double[] gradient, int labelledCount) {
+      double[] coefficients,
+      double[] state,
+      double[] gradient,
+      FeatureMagnitudes magnitudes,
+      int labelledCount) {
     int count = coefficients.length;
     for (int index = 0; index < count; index++) {
       double penaltyFactor = index == count - 1 ? 0 : 1;

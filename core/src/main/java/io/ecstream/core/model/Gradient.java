@@ -17,21 +17,25 @@ import java.util.Arrays;
  * <pre>
  * int32   labelled row count
  * int32   coefficient count n
+ * int32   f: n - 1 if the optimizer uses the {@link FeatureMagnitudes}, else 0
+ * int64[] 3 f values of those
  * int64[] n values of digit 0, then of digit 1, and so on
  * </pre>
  */
 public final class Gradient {
   private static final int DIGIT_BITS = Kernels.GRADIENT_DIGIT_BITS;
-  private static final int HEADER_BYTES = 8;
+  private static final int HEADER_BYTES = 12;
 
   private final int labelledCount;
   private final int coefficientCount;
+  private final FeatureMagnitudes magnitudes;
 
   /** Indexed by digit and then by coefficient. The last digit is nonzero for some coefficient. */
   private final long[][] digits;
 
   /** Takes ownership of {@code digits}, whose last can absorb the carries of the others. */
-  Gradient(int labelledCount, int coefficientCount, long[][] digits) {
+  Gradient(int labelledCount, int coefficientCount, long[][] digits, FeatureMagnitudes magnitudes) {
+    this.magnitudes = magnitudes;
     this.labelledCount = labelledCount;
     this.coefficientCount = coefficientCount;
     propagateCarries(digits);
@@ -48,16 +52,21 @@ public final class Gradient {
     if (source.remaining() >= HEADER_BYTES) {
       int labelledCount = source.getInt();
       int coefficientCount = source.getInt();
+      int measuredCount = source.getInt();
+      int digitBytes = source.remaining() - countMagnitudeBytes(measuredCount);
       if (labelledCount >= 0
           && coefficientCount > 0
           && coefficientCount <= Job.MAX_FEATURES + 1
-          && source.remaining() % (coefficientCount * Long.BYTES) == 0) {
+          && (measuredCount == 0 || measuredCount == coefficientCount - 1)
+          && digitBytes >= 0
+          && digitBytes % (coefficientCount * Long.BYTES) == 0) {
         LongBuffer values = source.asLongBuffer();
+        FeatureMagnitudes magnitudes = FeatureMagnitudes.readFrom(values, measuredCount);
         long[][] digits = allocateDigits(values.remaining() / coefficientCount, coefficientCount);
         for (long[] digit : digits) {
           values.get(digit);
         }
-        return new Gradient(labelledCount, coefficientCount, digits);
+        return new Gradient(labelledCount, coefficientCount, digits, magnitudes);
       }
     }
     throw new IllegalArgumentException(
@@ -66,8 +75,17 @@ public final class Gradient {
 
   public ByteBuffer toBytes() {
     ByteBuffer target =
-        LittleEndian.allocateBytes(HEADER_BYTES + digits.length * coefficientCount * Long.BYTES);
-    LongBuffer values = target.putInt(labelledCount).putInt(coefficientCount).asLongBuffer();
+        LittleEndian.allocateBytes(
+            HEADER_BYTES
+                + countMagnitudeBytes(magnitudes.getFeatureCount())
+                + digits.length * coefficientCount * Long.BYTES);
+    LongBuffer values =
+        target
+            .putInt(labelledCount)
+            .putInt(coefficientCount)
+            .putInt(magnitudes.getFeatureCount())
+            .asLongBuffer();
+    magnitudes.writeTo(values);
     for (long[] digit : digits) {
       values.put(digit);
     }
@@ -81,11 +99,23 @@ public final class Gradient {
         allocateDigits(Math.max(digits.length, other.digits.length) + 1, coefficientCount);
     addDigitsTo(sums);
     other.addDigitsTo(sums);
-    return new Gradient(labelledCount + other.labelledCount, coefficientCount, sums);
+    return new Gradient(
+        labelledCount + other.labelledCount,
+        coefficientCount,
+        sums,
+        magnitudes.add(other.magnitudes));
   }
 
   public int getLabelledCount() {
     return labelledCount;
+  }
+
+  FeatureMagnitudes getMagnitudes() {
+    return magnitudes;
+  }
+
+  private static int countMagnitudeBytes(int featureCount) {
+    return featureCount * FeatureMagnitudes.VALUES_PER_FEATURE * Long.BYTES;
   }
 
   /** Returns the sums as float64 values, each within an ulp. */
@@ -151,6 +181,7 @@ public final class Gradient {
     return other instanceof Gradient gradient
         && labelledCount == gradient.labelledCount
         && coefficientCount == gradient.coefficientCount
+        && magnitudes.equals(gradient.magnitudes)
         && Arrays.deepEquals(digits, gradient.digits);
   }
 

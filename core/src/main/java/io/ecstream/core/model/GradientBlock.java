@@ -16,6 +16,9 @@ interface GradientBlock {
   /** Writes the largest magnitude of each row. */
   void findRowMagnitudes(double[] magnitudes);
 
+  /** Adds the values of the rows whose label is not NaN. */
+  void measureFeatures(double[] labels, FeatureMagnitudes magnitudes);
+
   /**
    * Adds the terms {@code factors[row] * value} of each feature to its digits, as {@link
    * io.ecstream.core.numeric.Kernels#accumulateGradient} does. {@code factors} is aligned with

@@ -33,6 +33,7 @@ final class GradientCalculator {
   private final double gradientClip;
   private final double maxResidual;
   private final int featureCount;
+  private final boolean measuresFeatures;
   private final RowBlock rowBlock;
   private final ColumnBlock columnBlock;
   private final int interceptIndex;
@@ -43,6 +44,7 @@ final class GradientCalculator {
   private final double[] levelResiduals = new double[MAX_ROWS];
   private final double[] magnitudes = new double[MAX_ROWS];
   private final int[] levels = new int[MAX_ROWS];
+  private FeatureMagnitudes featureMagnitudes = FeatureMagnitudes.NONE;
   private int labelledCount;
   private int blockCount;
 
@@ -51,6 +53,7 @@ final class GradientCalculator {
     featureCount = job.getFeatureCount();
     columnBlock = new ColumnBlock(featureCount);
     loss = job.loss();
+    measuresFeatures = job.optimizer().type() == OptimizerSettings.Type.ADAPTIVE;
     gradientClip = job.optimizer().gradientClip();
     maxResidual = loss.getMaxResidual(gradientClip);
     interceptIndex = Kernels.alignLength(featureCount);
@@ -89,6 +92,8 @@ final class GradientCalculator {
     for (long[] digit : digits) {
       Arrays.fill(digit, 0);
     }
+    featureMagnitudes =
+        measuresFeatures ? new FeatureMagnitudes(featureCount) : FeatureMagnitudes.NONE;
     labelledCount = 0;
     blockCount = 0;
   }
@@ -99,7 +104,7 @@ final class GradientCalculator {
       sums[digit] = Arrays.copyOf(digits[digit], featureCount + 1);
       sums[digit][featureCount] = digits[digit][interceptIndex];
     }
-    return new Gradient(labelledCount, featureCount + 1, sums);
+    return new Gradient(labelledCount, featureCount + 1, sums, featureMagnitudes);
   }
 
   /** Loads labelled rows from {@code firstRow} on, and returns the next labelled row. */
@@ -143,6 +148,9 @@ final class GradientCalculator {
     double[] predictions = block.computeMargins();
     loss.convertToPredictions(predictions, length);
     computeResiduals(predictions, block.getRowCount());
+    if (measuresFeatures) {
+      block.measureFeatures(blockLabels, featureMagnitudes);
+    }
     double maxTerm =
         KERNELS.findMaxMagnitude(residuals, length) * Math.max(block.getMaxMagnitude(), 1);
     if (block.getMaxMagnitude() <= gradientClip && computeLevel(maxTerm) == 0) {

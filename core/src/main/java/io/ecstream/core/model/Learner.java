@@ -154,7 +154,12 @@ public final class Learner {
     }
     double[] coefficients = model.getCoefficients().clone();
     double[] state = model.getOptimizerState().clone();
-    optimizer.applyUpdate(coefficients, state, gradient.toDoubles(), gradient.getLabelledCount());
+    optimizer.applyUpdate(
+        coefficients,
+        state,
+        gradient.toDoubles(),
+        gradient.getMagnitudes(),
+        gradient.getLabelledCount());
     return new Model(model.getVersion() + 1, coefficients, state);
   }
 
@@ -183,9 +188,15 @@ public final class Learner {
           0,
           MAX_STATE_MAGNITUDE);
     }
+    optimizer.validateState(optimizerState);
     // FTRL derives the coefficients from its state, so an update by 0 reveals an invalid one.
     double[] derived = coefficients.clone();
-    optimizer.applyUpdate(derived, optimizerState.clone(), new double[coefficients.length], 0);
+    optimizer.applyUpdate(
+        derived,
+        optimizerState.clone(),
+        new double[coefficients.length],
+        FeatureMagnitudes.NONE,
+        0);
     for (int index = 0; index < coefficients.length; index++) {
       if (!(Math.abs(derived[index] - coefficients[index])
           <= STATE_TOLERANCE * (1 + Math.abs(coefficients[index])))) {

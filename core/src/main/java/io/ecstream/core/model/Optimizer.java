@@ -6,6 +6,7 @@ interface Optimizer {
     return switch (settings.type()) {
       case SGD -> new SgdOptimizer(settings.learningRate(), settings.l2());
       case ADAGRAD -> new AdagradOptimizer(settings.learningRate(), settings.l2());
+      case ADAPTIVE -> new AdaptiveOptimizer(settings.learningRate(), settings.l2());
       case FTRL -> new FtrlOptimizer(settings.learningRate(), settings.l1(), settings.l2());
     };
   }
@@ -28,6 +29,14 @@ interface Optimizer {
   /** Sets the state from which one coefficient continues at {@code value}. */
   void setState(double[] state, int index, double value, double squaredSum);
 
+  /** Throws {@link IllegalArgumentException} for a value other than a sum of squares. */
+  default void validateState(double[] state) {}
+
   /** Applies the gradient sum of {@code labelledCount} rows to the first two arrays, in place. */
-  void applyUpdate(double[] coefficients, double[] state, double[] gradient, int labelledCount);
+  void applyUpdate(
+      double[] coefficients,
+      double[] state,
+      double[] gradient,
+      FeatureMagnitudes magnitudes,
+      int labelledCount);
 }

@@ -55,9 +55,10 @@ public record OptimizerSettings(
   public enum Type {
     SGD,
     ADAGRAD,
-    FTRL;
+    FTRL,
+    ADAPTIVE;
 
-    /** The adaptive rules normalize the gradient, so they need a far larger rate. */
+    /** The other rules normalize the gradient, so they need a far larger rate. */
     public double getDefaultLearningRate() {
       return this == SGD ? 2e-4 : 0.1;
     }

@@ -96,4 +96,11 @@ final class RowBlock implements GradientBlock {
         lowDigits,
         estimates.weights.length);
   }
+
+  @Override
+  public void measureFeatures(double[] labels, FeatureMagnitudes magnitudes) {
+    for (int feature = 0; feature < featureCount; feature++) {
+      magnitudes.addValues(feature, values, feature, featureCount, labels, rowCount);
+    }
+  }
 }

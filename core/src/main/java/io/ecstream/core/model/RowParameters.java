@@ -11,20 +11,25 @@ import java.util.List;
  * The part of a job that standardizing rows and computing their gradient need. Little-endian:
  *
  * <pre>
- * int8      1 for the squared loss, 0 for the logistic
+ * int8      flags: 1 for the squared loss, 2 for the adaptive optimizer
  * float64   gradient_clip
  * float64[] offset and scale of each feature
  * </pre>
  */
 public final class RowParameters {
+  private static final int SQUARED_FLAG = 1;
+  private static final int ADAPTIVE_FLAG = 2;
+
   private RowParameters() {}
 
   /** Returns a learner that standardizes and computes gradients like that of the encoded job. */
   public static Learner createLearner(ByteBuffer parameters) {
     ByteBuffer source = LittleEndian.viewBytes(parameters);
-    Loss loss = source.get() == 1 ? Loss.SQUARED : Loss.LOGISTIC;
-    OptimizerSettings optimizer =
-        new OptimizerSettings(OptimizerSettings.Type.SGD, 0, 0, 0, source.getDouble());
+    int flags = source.get();
+    OptimizerSettings.Type type =
+        (flags & ADAPTIVE_FLAG) != 0 ? OptimizerSettings.Type.ADAPTIVE : OptimizerSettings.Type.SGD;
+    Loss loss = (flags & SQUARED_FLAG) != 0 ? Loss.SQUARED : Loss.LOGISTIC;
+    OptimizerSettings optimizer = new OptimizerSettings(type, 0, 0, 0, source.getDouble());
     List<Feature> features = new ArrayList<>();
     while (source.hasRemaining()) {
       features.add(
@@ -37,9 +42,10 @@ public final class RowParameters {
   static byte[] encodeJob(Job job) {
     ByteBuffer target = ByteBuffer.allocate(1 + (1 + 2 * job.getFeatureCount()) * Double.BYTES);
     target.order(ByteOrder.LITTLE_ENDIAN);
-    target
-        .put((byte) (job.loss() == Loss.SQUARED ? 1 : 0))
-        .putDouble(job.optimizer().gradientClip());
+    int flags =
+        (job.loss() == Loss.SQUARED ? SQUARED_FLAG : 0)
+            | (job.optimizer().type() == OptimizerSettings.Type.ADAPTIVE ? ADAPTIVE_FLAG : 0);
+    target.put((byte) flags).putDouble(job.optimizer().gradientClip());
     job.features()
         .forEach(feature -> target.putDouble(feature.offset()).putDouble(feature.scale()));
     return target.array();

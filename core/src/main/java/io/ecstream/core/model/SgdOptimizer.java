@@ -17,7 +17,11 @@ record SgdOptimizer(double learningRate, double l2) implements Optimizer {
 
   @Override
   public void applyUpdate(
-      double[] coefficients, double[] state, double[] gradient, int labelledCount) {
+      double[] coefficients,
+      double[] state,
+      double[] gradient,
+      FeatureMagnitudes magnitudes,
+      int labelledCount) {
     int interceptIndex = coefficients.length - 1;
     double decay = learningRate * l2 * labelledCount;
     for (int index = 0; index < interceptIndex; index++) {

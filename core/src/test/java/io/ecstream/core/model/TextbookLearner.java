@@ -57,6 +57,12 @@ final class TextbookLearner {
         squaredSums[index] += Math.pow(regularized, 2);
         coefficients[index] -= rate / (Math.sqrt(squaredSums[index]) + 1e-10) * regularized;
       }
+      // For features whose unit is 1.
+      case ADAPTIVE -> {
+        squaredSums[index] =
+            squaredSums[index] / (1 + labelledCount / 3e4) + Math.pow(regularized, 2);
+        coefficients[index] -= rate / (Math.sqrt(squaredSums[index]) + 1e-10) * regularized;
+      }
       case FTRL -> {
         double squaredSum = squaredSums[index] + Math.pow(gradient, 2);
         double sigma = (Math.sqrt(squaredSum) - Math.sqrt(squaredSums[index])) / rate;

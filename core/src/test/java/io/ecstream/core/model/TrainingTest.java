@@ -27,6 +27,7 @@ class TrainingTest {
     "SGD, SQUARED, 0.001, 0, 0.01",
     "ADAGRAD, LOGISTIC, 0.3, 0, 0.01",
     "ADAGRAD, SQUARED, 0.3, 0, 0.01",
+    "ADAPTIVE, LOGISTIC, 0.3, 0, 0.01",
     "FTRL, LOGISTIC, 0.3, 5, 2",
     "FTRL, SQUARED, 0.3, 5, 2"
   })
@@ -107,7 +108,7 @@ class TrainingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"SGD, 0, 0", "ADAGRAD, 0, 0", "FTRL, 3, 2"})
+  @CsvSource({"SGD, 0, 0", "ADAGRAD, 0, 0", "FTRL, 3, 2", "ADAPTIVE, 0, 0"})
   void continuesFromImportedCoefficients(OptimizerSettings.Type type, double l1, double l2) {
     ReferenceRun run =
         new ReferenceRun(
