@@ -4,7 +4,6 @@ import io.ecstream.core.model.Learner;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.Trainer;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Consecutive micro-batches of one job and one sink pair that a holder sends together.
@@ -18,19 +17,7 @@ record Dispatch(
     Learner learner,
     Trainer trainer,
     List<String> processorIds,
-    Recipients sinks) {
-
-  /**
-   * The sinks of a dispatch.
-   *
-   * @param decoderIds they get everything
-   * @param followerIds they get only what their update chains need
-   */
-  record Recipients(List<String> decoderIds, List<String> followerIds) {
-    List<String> listAllIds() {
-      return Stream.concat(decoderIds.stream(), followerIds.stream()).toList();
-    }
-  }
+    DispatchSinks sinks) {
 
   int getSinkPair() {
     return entries.getFirst().getSinkPair();

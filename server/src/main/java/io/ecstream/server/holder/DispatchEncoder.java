@@ -11,8 +11,6 @@ import io.ecstream.server.payload.PayloadFormat;
 import io.ecstream.server.payload.Rows;
 import io.ecstream.server.runtime.Network;
 import io.ecstream.server.training.TrainingRun;
-import io.ecstream.server.wire.Manifest;
-import io.ecstream.server.wire.Manifests;
 import io.ecstream.server.wire.ModelVersion;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.OrderedBatch;
@@ -51,36 +49,6 @@ final class DispatchEncoder {
     this.dataPieceCount = dataPieceCount;
   }
 
-  void sendMissingBatches(List<Long> batches, List<String> sinkIds) {
-    sendToSinks(Manifests.newBuilder().addAllMissingBatches(batches), sinkIds);
-  }
-
-  void sendManifests(Dispatch dispatch, List<LoadedBatch> batches) {
-    Manifests.Builder manifests =
-        Manifests.newBuilder()
-            .setDispatchId(dispatch.id())
-            .setTrainer(dispatch.trainer())
-            .addAllProcessorIds(dispatch.processorIds());
-    Manifests.Builder updates = Manifests.newBuilder();
-    for (LoadedBatch batch : batches) {
-      Manifest.Builder manifest = Manifest.newBuilder().setBatch(batch.entry().getBatch());
-      if (dispatch.trainer() == Trainer.TRAINER_SINK && batch.entry().getLabelledCount() > 0) {
-        updates.addManifests(
-            manifest.setTrainingRows(batch.rows().selectLabelledRows().packRows()));
-      }
-      manifests.addManifests(manifest.setEvents(batch.resultColumns()));
-    }
-    sendToSinks(manifests, dispatch.sinks().decoderIds());
-    if (updates.getManifestsCount() > 0) {
-      sendToSinks(updates, dispatch.sinks().followerIds());
-    }
-  }
-
-  private void sendToSinks(Manifests.Builder manifests, List<String> sinkIds) {
-    NodeMessage message = NodeMessage.newBuilder().setManifests(manifests).build();
-    sinkIds.forEach(sinkId -> network.send(sinkId, message));
-  }
-
   List<LoadedBatch> loadBatches(Dispatch dispatch, Map<RecordId, ByteString> payloads) {
     long jobEpoch = dispatch.entries().getFirst().getJobEpoch();
     Map<RecordId, List<OrderedBatch>> entriesByRecord = new LinkedHashMap<>();
@@ -112,7 +80,7 @@ final class DispatchEncoder {
                         ? Rows.createEmpty(learner.getFeatureCount())
                         : batch.rows().selectLabelledRows().standardizeRows(learner))
             .toList();
-    return new TrainingRun(learner, dispatch.getFirstBatch(), rows, dispatch.sinks().listAllIds());
+    return new TrainingRun(learner, dispatch.getFirstBatch(), rows, dispatch.sinks().allIds());
   }
 
   /**
@@ -193,7 +161,7 @@ final class DispatchEncoder {
             // Under the coded plan, the replies have the gradients.
             .addAllSinkIds(
                 dispatch.trainer() == Trainer.TRAINER_PROCESSORS
-                    ? dispatch.sinks().listAllIds()
+                    ? dispatch.sinks().allIds()
                     : dispatch.sinks().decoderIds())
             .setDispatchId(dispatch.id())
             .setDataPieceCount(dataPieceCount)

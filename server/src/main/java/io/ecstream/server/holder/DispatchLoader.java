@@ -9,7 +9,6 @@ import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.RecordId;
 import io.ecstream.server.wire.RecordReference;
-import io.ecstream.server.wire.SinkPairState;
 import io.ecstream.server.wire.Trainer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -58,6 +57,7 @@ final class DispatchLoader {
   private final MetadataReplica replica;
   private final PayloadStore store;
   private final ProcessorPool pool;
+  private final SinkSelector sinkSelector;
   private final Dispatcher dispatcher;
   private final BatchMemory memory;
   private long nextDispatchId;
@@ -68,7 +68,9 @@ final class DispatchLoader {
       ClusterConfig config,
       MetadataReplica replica,
       PayloadStore store,
+      SinkReports sinkReports,
       Dispatcher dispatcher) {
+    sinkSelector = new SinkSelector(replica::getState, sinkReports);
     this.environment = environment;
     this.replica = replica;
     this.store = store;
@@ -142,21 +144,10 @@ final class DispatchLoader {
               purpose.sendsPieces()
                   ? pool.selectProcessors(load, options.choice(), environment.getNanoTime())
                   : List.of(),
-              listRecipients(part.getFirst().getSinkPair(), options));
+              sinkSelector.selectSinks(
+                  part.getFirst(), purpose, options.requesterId(), environment.getNanoTime()));
       dispatcher.startDispatch(dispatch, purpose, payloads, load.payloadBytes());
     }
-  }
-
-  private Dispatch.Recipients listRecipients(int sinkPair, Options options) {
-    if (options.purpose() == Purpose.FOREIGN_ROWS) {
-      return new Dispatch.Recipients(List.of(), List.of(options.requesterId()));
-    }
-    List<String> decoderIds = new ArrayList<>();
-    List<String> followerIds = new ArrayList<>();
-    for (SinkPairState pair : replica.getState().getSinkPairs().listPairs()) {
-      (pair.getNumber() == sinkPair ? decoderIds : followerIds).addAll(pair.getSinkIdsList());
-    }
-    return new Dispatch.Recipients(decoderIds, followerIds);
   }
 
   /**

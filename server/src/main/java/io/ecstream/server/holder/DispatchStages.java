@@ -21,7 +21,8 @@ record DispatchStages(
     Environment environment = HistoryEnvironment.createUntilNextSkip(nodeEnvironment, replica);
     Dispatcher dispatcher =
         new Dispatcher(environment, config, replica.getJobs(), () -> replica.getState().getOrder());
-    DispatchLoader loader = new DispatchLoader(environment, config, replica, store, dispatcher);
+    DispatchLoader loader =
+        new DispatchLoader(environment, config, replica, store, sinkReports, dispatcher);
     DispatchPlanner planner =
         new DispatchPlanner(
             environment.getNodeId(),

@@ -54,6 +54,7 @@ final class Dispatcher {
   private final Environment environment;
 
   private final DispatchEncoder encoder;
+  private final ManifestSender manifestSender;
   private final HandoffTrainer trainer;
   private final Supplier<BatchOrder> getOrder;
   private final List<WaitingDispatch> waitingDispatches = new ArrayList<>();
@@ -68,6 +69,7 @@ final class Dispatcher {
     this.environment = environment;
 
     encoder = new DispatchEncoder(environment.getNetwork(), jobs, config.dataPieceCount());
+    manifestSender = new ManifestSender(environment.getNetwork());
     trainer = new HandoffTrainer(environment, getOrder);
   }
 
@@ -88,7 +90,7 @@ final class Dispatcher {
   }
 
   void reportMissingBatches(List<Long> batches, List<String> sinkIds) {
-    encoder.sendMissingBatches(batches, sinkIds);
+    manifestSender.sendMissingBatches(batches, sinkIds);
   }
 
   void startDispatch(
@@ -107,7 +109,7 @@ final class Dispatcher {
         () -> {
           List<LoadedBatch> batches = encoder.loadBatches(dispatch, payloads);
           if (purpose != Purpose.SECOND_TRAINER) {
-            encoder.sendManifests(dispatch, batches);
+            manifestSender.sendManifests(dispatch, batches);
           }
           return new Content(
               batches,

@@ -33,6 +33,7 @@ record HistoryNetwork(Network network, MetadataReplica replica, int maxSkipCount
           case DISPATCH_REQUEST,
               MANIFESTS,
               PIECES,
+              MODEL_VERSIONS,
               HANDOFF,
               TRAINED_MODELS,
               RESULT_SHIPMENT,

@@ -88,7 +88,7 @@ public final class MemberTable {
    * Returns whether two nodes count as two copies of results: they are in different zones, or the
    * active members have no other zone.
    */
-  boolean areSeparateResultCopies(String firstId, String secondId) {
+  public boolean areSeparateResultCopies(String firstId, String secondId) {
     Member first = findMember(firstId);
     Member second = findMember(secondId);
     if (first == null || second == null) {

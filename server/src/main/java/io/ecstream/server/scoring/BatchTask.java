@@ -10,6 +10,7 @@ import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.server.wire.Manifest;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.PackedRows;
+import io.ecstream.server.wire.Trainer;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,9 @@ final class BatchTask {
     /** The results are here. */
     DECODED
   }
+
+  /** The serialized model after a micro-batch, and the kind of node that has computed it. */
+  record TrainedModel(ByteString bytes, Trainer trainer) {}
 
   final OrderedBatch entry;
 
@@ -61,7 +65,7 @@ final class BatchTask {
   private @Nullable PackedEvents events;
   private @Nullable ResultBatch results;
   private @Nullable PackedRows trainingRows;
-  private @Nullable ByteString trainedModel;
+  private @Nullable TrainedModel trainedModel;
   private @Nullable Model scoringModel;
   private @Nullable Model nextModel;
 
@@ -135,10 +139,8 @@ final class BatchTask {
     return trainingRows;
   }
 
-  /**
-   * Returns the serialized next model, if a holder has computed it and the chain has not taken it.
-   */
-  @Nullable ByteString findTrainedModel() {
+  /** Returns the next model, if another node has sent it and the chain has not taken it. */
+  @Nullable TrainedModel findTrainedModel() {
     return trainedModel;
   }
 
@@ -240,7 +242,7 @@ final class BatchTask {
     }
   }
 
-  void addTrainedModel(ByteString model) {
+  void addTrainedModel(TrainedModel model) {
     if (lacksGradient()) {
       trainedModel = model;
     }

@@ -20,6 +20,7 @@ final class InputRouter {
   private final ErasureCode code;
   private final Map<Long, BatchTask> window;
   private final ModelSender models;
+  private final ModelPublisher publisher;
   private final HedgeControl hedgeControl;
   private final PlanSelector planSelector;
   private final ResultDecoder decoder;
@@ -34,6 +35,7 @@ final class InputRouter {
       Map<Long, BatchTask> window,
       LongSupplier endBatch,
       ModelSender models,
+      ModelPublisher publisher,
       HedgeControl hedgeControl,
       PlanSelector planSelector,
       ResultDecoder decoder) {
@@ -42,6 +44,7 @@ final class InputRouter {
     this.window = window;
     this.endBatch = endBatch;
     this.models = models;
+    this.publisher = publisher;
     this.hedgeControl = hedgeControl;
     this.planSelector = planSelector;
     this.decoder = decoder;
@@ -62,11 +65,18 @@ final class InputRouter {
         manifests.getProcessorIdsCount() == code.getPieceCount()
             ? Attempt.fromManifests(holderId, manifests)
             : null;
+    ModelPublisher.Publication publication =
+        manifests.hasTraining() ? new ModelPublisher.Publication(holderId, manifests) : null;
     for (Manifest manifest : manifests.getManifestsList()) {
       deliverInput(
           manifest.getBatch(),
           manifest.getSerializedSize(),
-          task -> addManifest(task, manifest, attempt));
+          task -> {
+            addManifest(task, manifest, attempt);
+            if (publication != null && manifest.hasTrainingRows()) {
+              publisher.addUpdate(publication, task);
+            }
+          });
     }
   }
 
@@ -86,7 +96,9 @@ final class InputRouter {
     for (int index = 0; index < trained.getNextModelsCount(); index++) {
       ByteString model = trained.getNextModels(index);
       deliverInput(
-          trained.getFirstBatch() + index, model.size(), task -> task.addTrainedModel(model));
+          trained.getFirstBatch() + index,
+          model.size(),
+          task -> task.addTrainedModel(new BatchTask.TrainedModel(model, trained.getTrainer())));
     }
   }
 

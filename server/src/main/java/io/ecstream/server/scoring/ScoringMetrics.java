@@ -8,6 +8,7 @@ public record ScoringMetrics(
     Counter dispatchedBatches,
     Counter hedgedBatches,
     Counter decodedErasures,
+    Counter trainedEvents,
     Counter codedUpdates,
     Counter lookaheadUpdates,
     Counter handoffUpdates) {
@@ -22,6 +23,9 @@ public record ScoringMetrics(
             .register(registry),
         Counter.builder("ecstream.sink.decoded.erasures")
             .description("Data pieces recovered from parity")
+            .register(registry),
+        Counter.builder("ecstream.sink.trained.events")
+            .description("Labelled events whose gradient this sink has computed")
             .register(registry),
         registerUpdates(registry, "coded"),
         registerUpdates(registry, "lookahead"),

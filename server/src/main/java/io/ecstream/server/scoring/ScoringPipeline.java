@@ -46,6 +46,7 @@ public final class ScoringPipeline {
   private final BatchMemory memory;
   private final InputRouter inputs;
   private final ModelSender models;
+  private final ModelPublisher publisher;
   private final ScoringMetrics metrics;
   private final PlanSelector planSelector;
   private final AttemptSender sender;
@@ -99,6 +100,7 @@ public final class ScoringPipeline {
     memory = new BatchMemory(jobs, dataPieceCount);
 
     models = new ModelSender(environment.getNetwork());
+    publisher = new ModelPublisher(environment.getNetwork());
     sender = new AttemptSender(environment.getNetwork(), config, peers, models, this::selectPlan);
     hedgeControl = new HedgeControl(config, peers, sender, metrics, environment.getNanoTime());
     inputs =
@@ -108,6 +110,7 @@ public final class ScoringPipeline {
             window,
             () -> nextBatch,
             models,
+            publisher,
             hedgeControl,
             planSelector,
             decoder);
@@ -172,7 +175,7 @@ public final class ScoringPipeline {
     }
   }
 
-  /** Takes a message from a holder. */
+  /** Takes a message from a holder or the training pair. */
   public void handleMessage(String senderId, NodeMessage message) {
     switch (message.getKindCase()) {
       case MANIFESTS -> inputs.handleManifests(senderId, message.getManifests());
@@ -204,6 +207,7 @@ public final class ScoringPipeline {
       createTasks(order, nowNanos);
     }
     chain.advanceChain();
+    publisher.poll();
     decoder.startWorkers();
     Optional<ResultShipment> finished = takeFinishedResults(order, nowNanos);
     undispatchedTasks.removeIf(task -> task.findAttempt() != null || task.isDiscarded());

@@ -10,6 +10,7 @@ import io.ecstream.server.payload.Rows;
 import io.ecstream.server.wire.EntrySkip;
 import io.ecstream.server.wire.PackedRows;
 import io.ecstream.server.wire.PieceReply;
+import io.ecstream.server.wire.Trainer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -103,14 +104,18 @@ final class UpdateChain {
       return learner.importCoefficients(
           model, CoefficientArrays.toArray(task.entry.getImportedModel()));
     }
-    ByteString trainedModel = task.findTrainedModel();
+    BatchTask.TrainedModel trainedModel = task.findTrainedModel();
     if (trainedModel != null) {
-      metrics.handoffUpdates().increment();
-      return Model.fromBytes(trainedModel.asReadOnlyByteBuffer());
+      (trainedModel.trainer() == Trainer.TRAINER_SINK
+              ? metrics.lookaheadUpdates()
+              : metrics.handoffUpdates())
+          .increment();
+      return Model.fromBytes(trainedModel.bytes().asReadOnlyByteBuffer());
     }
     PackedRows rows = task.findTrainingRows();
     if (rows != null) {
       metrics.lookaheadUpdates().increment();
+      metrics.trainedEvents().increment(rows.getRowCount());
       return Rows.unpackRows(rows, learner.getFeatureCount()).updateModel(learner, model);
     }
     Gradient gradient = sumPartialGradients(task);

@@ -9,6 +9,7 @@ import io.ecstream.server.wire.Handoff;
 import io.ecstream.server.wire.ModelVersion;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.TrainedModels;
+import io.ecstream.server.wire.Trainer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Consumer;
@@ -99,7 +100,10 @@ public final class HandoffTrainer {
   }
 
   private TrainedRun trainRun(TrainingRun run, Model startModel, List<String> nextTrainerIds) {
-    TrainedModels.Builder trained = TrainedModels.newBuilder().setFirstBatch(run.firstBatch());
+    TrainedModels.Builder trained =
+        TrainedModels.newBuilder()
+            .setTrainer(Trainer.TRAINER_HOLDER)
+            .setFirstBatch(run.firstBatch());
     VersionListBuilder versions = new VersionListBuilder();
     Model model = startModel;
     for (int index = 0; index < run.rowsByBatch().size(); index++) {

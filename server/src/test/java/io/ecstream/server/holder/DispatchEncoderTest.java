@@ -109,7 +109,7 @@ class DispatchEncoderTest {
             jobs.getLearner(0),
             Trainer.TRAINER_PROCESSORS,
             IntStream.range(0, 9).mapToObj(index -> "processor-" + index).toList(),
-            new Dispatch.Recipients(List.of("sink-0"), List.of()));
+            new DispatchSinks(List.of("sink-0"), List.of("sink-0"), List.of(), List.of()));
     DispatchEncoder encoder = new DispatchEncoder(network, jobs, 8);
     encoder.sendPieces(
         dispatch,

@@ -63,6 +63,7 @@ final class DispatchLoaderTest {
             config,
             replica,
             new PayloadStore(log, 1 << 20, _ -> {}),
+            new SinkReports(),
             new Dispatcher(
                 process, config, replica.getJobs(), () -> replica.getState().getOrder()));
     replica.handleSnapshot(createSnapshot(1));

@@ -45,6 +45,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The holder source-0, with a 1+0 code. Every micro-batch is the same labelled row. */
 final class DispatcherTest {
+  private static final List<String> SINK_IDS = List.of("sink-0", "sink-1");
   private static final String PROCESSOR_ID = "processor-0";
   private static final ByteString ONE =
       ByteString.copyFrom(LittleEndian.encodeDoubles(new double[] {1}));
@@ -269,7 +270,7 @@ final class DispatcherTest {
             jobs.getLearner(0),
             trainer,
             purpose.sendsPieces() ? List.of(PROCESSOR_ID) : List.of(),
-            new Dispatch.Recipients(List.of("sink-0", "sink-1"), List.of())),
+            new DispatchSinks(SINK_IDS, SINK_IDS, SINK_IDS, SINK_IDS)),
         purpose,
         Map.of(RecordId.getDefaultInstance(), payload),
         batchBytes * (endBatch - firstBatch));

@@ -92,6 +92,7 @@ final class HistoryFilterTest {
         "DISPATCH_REQUEST",
         "MANIFESTS",
         "PIECES",
+        "MODEL_VERSIONS",
         "HANDOFF",
         "TRAINED_MODELS",
         "RESULT_SHIPMENT",

@@ -33,7 +33,11 @@ final class LoadedCluster {
   private final Queue<Commit> pendingCommits = new ArrayDeque<>();
 
   LoadedCluster(long seed) {
-    cluster = new SimulatedCluster(new SplittableRandom(seed), CongestionTest.createScenario());
+    this(seed, CongestionTest.createScenario());
+  }
+
+  LoadedCluster(long seed, Scenario scenario) {
+    cluster = new SimulatedCluster(new SplittableRandom(seed), scenario);
     faults = new GrayFaults(cluster);
     timing = new TimingChecker(cluster.scheduler, Scenario.Kind.CHAOS);
     // Its own generator gives every seed the same label share, and so the same traffic.
