@@ -4,28 +4,41 @@ import static io.ecstream.packing.PackedWriter.GROUP_SIZE;
 import static io.ecstream.packing.PackedWriter.MAX_GROUPED_WIDTH;
 
 /**
- * A view of an integer block (see {@link PackedWriter}), whose length has been checked.
+ * A view of an integer block (see {@link PackedWriter}), whose length has been checked. A {@link
+ * PackedReader} has one instance, which shows the block that it read last.
  *
  * <p>The loops take several codes from one load. Those that write float64 values have no tail: they
  * overwrite up to {@link PackedWriter#GROUP_SIZE} - 1 elements after {@code count}.
  */
 public final class CodeBlock {
-  final long base;
+  long base;
 
   /** The largest unsigned code that the block's width allows. */
-  final long codeMask;
+  long codeMask;
 
-  private final byte[] bytes;
-  private final int offset;
-  private final int width;
+  private byte[] bytes;
+  private int offset;
+  private int width;
+
+  CodeBlock(byte[] bytes) {
+    this.bytes = bytes;
+  }
 
   /** {@code bytes} has 8 more bytes after the codes, which start at {@code offset}. */
-  CodeBlock(long base, int width, byte[] bytes, int offset) {
+  void setCodes(long base, int width, byte[] bytes, int offset) {
     this.base = base;
     this.width = width;
     this.bytes = bytes;
     this.offset = offset;
     codeMask = width == Long.SIZE ? -1 : (1L << width) - 1;
+  }
+
+  public long getCodeMask() {
+    return codeMask;
+  }
+
+  public long getBase() {
+    return base;
   }
 
   /** Returns the array that holds the codes, which callers must not modify. */
@@ -39,6 +52,23 @@ public final class CodeBlock {
 
   public int getWidth() {
     return width;
+  }
+
+  /**
+   * Sets {@code values}, which has {@link ColumnReader#PADDING}, to the {@code count} integers of a
+   * signed block times the power of two {@code unit}.
+   */
+  public void readIntegers(double[] values, int count, double unit) {
+    if (-base < FloatColumnFormat.MAX_SHIFTED_MAGNITUDE) {
+      double shifter = FloatColumnFormat.SHIFTER * unit;
+      readCodes(values, count, Double.doubleToRawLongBits(shifter) + base);
+      for (int index = 0; index < count; index++) {
+        values[index] -= shifter;
+      }
+    } else {
+      readCodes(values, count, base);
+      convertIntegers(values, count, unit);
+    }
   }
 
   long readCode(int index) {

@@ -65,9 +65,12 @@ final class FloatColumnEncoder {
   void writeSlices(PackedColumn column, int[] firstRows, PackedWriter[] writers) {
     for (int part = 0; part < writers.length; part++) {
       int rowCount = firstRows[part + 1] - firstRows[part];
-      if (column.table.length <= Math.min(rowCount, MAX_REPEATED_TABLE_SIZE)) {
+      if (column.getTableSize() <= Math.min(rowCount, MAX_REPEATED_TABLE_SIZE)) {
         writers[part].writeByte(column.transform);
-        ValueTable.writeEntries(column.table, column.table.length, writers[part]);
+        writers[part].writeVarint(column.getTableSize());
+        for (int index = 0; index < column.getTableSize(); index++) {
+          writers[part].writeLong(column.getTableEntry(index));
+        }
         writers[part].writeSignedVarint(column.block.base);
         writers[part].writeByte(column.block.getWidth());
         column.block.copyCodes(firstRows[part], rowCount, writers[part]);
@@ -81,11 +84,11 @@ final class FloatColumnEncoder {
    * Writes some rows of {@code column} with only the table entries and the width that they need.
    */
   private void recodeSlice(PackedColumn column, int firstRow, int rowCount, PackedWriter writer) {
-    int tableSize = column.table.length;
+    int tableSize = column.getTableSize();
     for (int row = 0; row < rowCount; row++) {
       integers[row] = column.block.readCode(firstRow + row);
     }
-    table.copyEntries(column.table, integers, rowCount);
+    table.copyEntries(column, integers, rowCount);
 
     // Adding MIN_VALUE makes the comparisons unsigned. For the minimum, table indexes wrap around.
     long minBias = Long.MIN_VALUE - tableSize;

@@ -14,28 +14,30 @@ public final class FloatMatrix {
   private final ByteBuffer bytes;
   private final int rowCount;
   private final int columnCount;
-
-  /** Empty if the matrix is plain. */
-  private final PackedColumn[] columns;
+  private final boolean isPlain;
 
   /**
-   * Views {@code bytes} from position to limit.
+   * Views {@code bytes} from position to limit, or a copy if they are packed and have no accessible
+   * array.
    *
    * @throws IllegalArgumentException if they are not a matrix of this size
    */
   public FloatMatrix(ByteBuffer bytes, int rowCount, int columnCount) {
-    this.bytes = bytes.slice();
     this.rowCount = rowCount;
     this.columnCount = columnCount;
-    if (FloatMatrixCodec.isPlain(bytes, rowCount, columnCount)) {
-      columns = new PackedColumn[0];
-      return;
+    isPlain = FloatMatrixCodec.isPlain(bytes, rowCount, columnCount);
+    this.bytes = (isPlain ? bytes : PackedReader.ensureArray(bytes)).slice();
+    if (!isPlain) {
+      validateColumns();
     }
+  }
+
+  private void validateColumns() {
     PackedReader reader = new PackedReader(bytes);
     reader.prefetchBytes();
-    columns = new PackedColumn[columnCount];
-    for (int column = 0; column < columnCount; column++) {
-      columns[column] = new PackedColumn(reader, rowCount);
+    PackedColumn column = new PackedColumn(reader, rowCount);
+    for (int index = 0; index < columnCount; index++) {
+      column.readNext();
     }
     reader.requireEnd();
   }
@@ -54,18 +56,18 @@ public final class FloatMatrix {
   }
 
   public boolean isPlain() {
-    return columns.length == 0;
+    return isPlain;
   }
 
-  /** Returns a column of a matrix that is not plain. */
-  public PackedColumn getPackedColumn(int index) {
-    return columns[index];
+  /** Returns a cursor before the first column of a matrix that is not plain. */
+  private PackedColumn openColumns() {
+    return new PackedColumn(new PackedReader(bytes), rowCount);
   }
 
   public ColumnReader readColumns() {
     return isPlain()
         ? new PlainColumnReader(bytes, rowCount, columnCount)
-        : new PackedColumnReader(rowCount, columns);
+        : new PackedColumnReader(rowCount, columnCount, openColumns());
   }
 
   /**
@@ -97,11 +99,11 @@ public final class FloatMatrix {
     }
     return FloatMatrixCodec.collectRows(
         new ColumnReader(rows.length, columnCount) {
-          private int nextColumn;
+          private final PackedColumn column = openColumns();
 
           @Override
           public void readColumn(double[] values) {
-            PackedColumn column = columns[nextColumn++];
+            column.readNext();
             for (int index = 0; index < rows.length; index++) {
               values[index] = column.readValue(rows[index]);
             }
@@ -122,7 +124,9 @@ public final class FloatMatrix {
       writers[part] = new PackedWriter(bytes.remaining() / writers.length + 16 * columnCount);
     }
     FloatColumnEncoder encoder = FloatColumnEncoder.getThreadEncoder(rowCount);
-    for (PackedColumn column : columns) {
+    PackedColumn column = openColumns();
+    for (int index = 0; index < columnCount; index++) {
+      column.readNext();
       encoder.writeSlices(column, firstRows, writers);
     }
     List<ByteBuffer> parts = new ArrayList<>();
@@ -143,10 +147,12 @@ public final class FloatMatrix {
     if (isPlain()) {
       return exceedsMagnitude(unpackRows().asDoubleBuffer(), maxMagnitude);
     }
-    for (PackedColumn column : columns) {
+    PackedColumn column = openColumns();
+    for (int index = 0; index < columnCount; index++) {
+      column.readNext();
       if (column.computeMagnitudeBound() > maxMagnitude) {
         double[] values = new double[rowCount + ColumnReader.PADDING];
-        new PackedColumnReader(rowCount, column).readColumn(values);
+        new PackedColumnReader(rowCount, 1, column).decodeColumn(values);
         if (exceedsMagnitude(DoubleBuffer.wrap(values, 0, rowCount), maxMagnitude)) {
           return true;
         }

@@ -8,41 +8,51 @@ import static io.ecstream.packing.FloatColumnFormat.SHIFTER;
 import static io.ecstream.packing.FloatColumnFormat.SHIFTER_BITS;
 
 /**
- * The header of a column in the {@link FloatColumnFormat}, and a view of its codes. Immutable.
+ * A cursor over consecutive columns in the {@link FloatColumnFormat}: the header of the current
+ * one, and a view of its codes. Not thread-safe.
  *
  * <p>A column is decoded in steps, so that a caller can apply a function to the values once per
- * entry, and in the same loop as the division: {@link #readEntries}; then, unless {@link
- * #hasOnlyEntries}, {@link #readDividends}; then {@link #applyEntries}. Arrays of values have the
- * row count plus {@link ColumnReader#PADDING} elements, and {@code entryRows} has a bit for each
- * row.
+ * entry, and in the same loop as the division: {@link #convertCode} for each entry; then, unless
+ * {@link #hasOnlyEntries}, {@link #readDividends}; then {@link #applyEntries}. Arrays of values
+ * have the row count plus {@link ColumnReader#PADDING} elements, and {@code entryRows} has a bit
+ * for each row.
  */
 public final class PackedColumn {
   private static final double MAX_DECIMAL_MAGNITUDE = 0x1p63;
-  private static final long[] EMPTY_TABLE = {};
 
   /** With this many rows for each possible code, converting every code first is faster. */
   private static final int MIN_ROWS_PER_CODE = 7;
 
-  final int transform;
-  final long[] table;
   final CodeBlock block;
-  private final int rowCount;
+  int transform;
 
-  /** Reads the header and skips the codes. Any codes are valid, so nothing later can fail. */
-  PackedColumn(PackedReader reader, int rowCount) {
+  private final PackedReader reader;
+  private final int rowCount;
+  private int tableOffset;
+  private int tableSize;
+
+  /** Creates a cursor before the next column of {@code reader}. */
+  public PackedColumn(PackedReader reader, int rowCount) {
+    this.reader = reader;
     this.rowCount = rowCount;
+    block = reader.getBlock();
+  }
+
+  /**
+   * Reads the next header and skips the codes. Any codes are valid, so nothing later can fail.
+   *
+   * @throws IllegalArgumentException if the column is malformed
+   */
+  public void readNext() {
     transform = reader.readByte();
     if (isDecimal()) {
       PackedReader.requireAtMost("a digit count", transform, MAX_DIGITS);
     } else {
       PackedReader.requireAtMost("a shift", transform - BINARY_TRANSFORM, MAX_SHIFT);
     }
-    int tableSize = reader.readCount("a table size", rowCount);
-    table = tableSize == 0 ? EMPTY_TABLE : new long[tableSize];
-    for (int index = 0; index < tableSize; index++) {
-      table[index] = reader.readLong();
-    }
-    block = reader.viewBlock(rowCount);
+    tableSize = reader.readCount("a table size", rowCount);
+    tableOffset = reader.skipBytes((long) tableSize * Long.BYTES);
+    reader.viewBlock(rowCount);
   }
 
   /** Returns whether each dividend is an integer. */
@@ -61,7 +71,11 @@ public final class PackedColumn {
   }
 
   public int getTableSize() {
-    return table.length;
+    return tableSize;
+  }
+
+  long getTableEntry(int index) {
+    return reader.getLong(tableOffset + index * Long.BYTES);
   }
 
   /** Returns the shift of a column that is not decimal. */
@@ -80,7 +94,7 @@ public final class PackedColumn {
    * Returns what to add to a code to get its integer, or if {@link #hasSmallDividends}, the bits of
    * the sum of its integer and 1.5 * 2^52.
    */
-  public long getCodeBias() {
+  private long getCodeBias() {
     return hasSmallDividends() ? SHIFTER_BITS + block.base : block.base;
   }
 
@@ -101,14 +115,7 @@ public final class PackedColumn {
 
   /** Returns the number of codes that have an entry. */
   public int getEntryCount() {
-    return hasOnlyEntries() ? (int) block.codeMask + 1 : table.length;
-  }
-
-  /** Writes the values of the first {@code count} codes. */
-  public void readEntries(double[] entries, int count) {
-    for (int code = 0; code < count; code++) {
-      entries[code] = convertCode(code);
-    }
+    return hasOnlyEntries() ? (int) block.codeMask + 1 : tableSize;
   }
 
   /**
@@ -119,7 +126,7 @@ public final class PackedColumn {
   public double readDividends(double[] values, long[] entryRows) {
     long bias = getCodeBias();
     block.readCodes(values, rowCount, bias);
-    for (int start = 0; table.length > 0 && start < rowCount; start += Long.SIZE) {
+    for (int start = 0; tableSize > 0 && start < rowCount; start += Long.SIZE) {
       entryRows[start / Long.SIZE] =
           markTableRows(values, start, Math.min(rowCount, start + Long.SIZE), bias);
     }
@@ -138,7 +145,7 @@ public final class PackedColumn {
   public void applyEntries(double[] entries, double[] values, long[] entryRows) {
     if (hasOnlyEntries()) {
       block.lookUpCodes(entries, values, rowCount);
-    } else if (table.length > 0) {
+    } else if (tableSize > 0) {
       applyTable(entries, values, entryRows);
     }
   }
@@ -150,8 +157,8 @@ public final class PackedColumn {
   /** Returns an upper bound of the magnitudes of the values other than NaN, from the header. */
   double computeMagnitudeBound() {
     double bound = isDecimal() ? MAX_DECIMAL_MAGNITUDE : computeBinaryBound();
-    for (long bits : table) {
-      double magnitude = Math.abs(Double.longBitsToDouble(bits));
+    for (int index = 0; index < tableSize; index++) {
+      double magnitude = Math.abs(Double.longBitsToDouble(getTableEntry(index)));
       if (magnitude > bound) {
         bound = magnitude;
       }
@@ -173,9 +180,10 @@ public final class PackedColumn {
     return block.codeMask < 0 || block.base + block.codeMask < block.base;
   }
 
-  private double convertCode(long code) {
-    if (code < table.length && code >= 0) {
-      return Double.longBitsToDouble(table[(int) code]);
+  /** Returns the value of a row that has {@code code}. */
+  public double convertCode(long code) {
+    if (code < tableSize && code >= 0) {
+      return Double.longBitsToDouble(getTableEntry((int) code));
     }
     return isDecimal()
         ? (double) (block.base + code) / getDivisor()
@@ -187,7 +195,7 @@ public final class PackedColumn {
     long mask = 0;
     for (int row = end - 1; row >= start; row--) {
       long code = Double.doubleToRawLongBits(biasedCodes[row]) - bias;
-      mask = 2 * mask + (((code - table.length) & ~code) >>> 63);
+      mask = 2 * mask + (((code - tableSize) & ~code) >>> 63);
     }
     return mask;
   }

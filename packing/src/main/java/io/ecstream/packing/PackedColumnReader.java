@@ -2,22 +2,29 @@ package io.ecstream.packing;
 
 /** Reads the values of packed columns with all their bits. */
 final class PackedColumnReader extends ColumnReader {
-  private final PackedColumn[] columns;
+  private final PackedColumn column;
   private final double[] entries;
   private final long[] entryRows;
-  private int nextColumn;
 
-  PackedColumnReader(int rowCount, PackedColumn... columns) {
-    super(rowCount, columns.length);
-    this.columns = columns;
+  PackedColumnReader(int rowCount, int columnCount, PackedColumn column) {
+    super(rowCount, columnCount);
+    this.column = column;
     entries = new double[rowCount];
     entryRows = new long[rowCount / Long.SIZE + 1];
   }
 
   @Override
   public void readColumn(double[] values) {
-    PackedColumn column = columns[nextColumn++];
-    column.readEntries(entries, column.getEntryCount());
+    column.readNext();
+    decodeColumn(values);
+  }
+
+  /** Writes the column at which the cursor is. */
+  void decodeColumn(double[] values) {
+    int entryCount = column.getEntryCount();
+    for (int code = 0; code < entryCount; code++) {
+      entries[code] = column.convertCode(code);
+    }
     if (!column.hasOnlyEntries()) {
       double shifter = column.readDividends(values, entryRows);
       if (column.isDecimal()) {

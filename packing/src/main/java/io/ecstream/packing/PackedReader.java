@@ -15,18 +15,24 @@ public final class PackedReader {
   private final byte[] bytes;
   private final int startOffset;
   private final int endOffset;
+  private final CodeBlock block;
   private int offset;
 
   /** Reads the array of {@code packed} in place if it is accessible, and otherwise a copy. */
   public PackedReader(ByteBuffer packed) {
-    ByteBuffer input =
-        packed.hasArray()
-            ? packed
-            : ByteBuffer.allocate(packed.remaining()).put(packed.duplicate()).flip();
+    ByteBuffer input = ensureArray(packed);
     bytes = input.array();
     startOffset = input.arrayOffset() + input.position();
     endOffset = startOffset + input.remaining();
     offset = startOffset;
+    block = new CodeBlock(bytes);
+  }
+
+  /** Returns {@code buffer} if its array is accessible, and otherwise a copy. */
+  static ByteBuffer ensureArray(ByteBuffer buffer) {
+    return buffer.hasArray()
+        ? buffer
+        : ByteBuffer.allocate(buffer.remaining()).put(buffer.duplicate()).flip();
   }
 
   public int readByte() {
@@ -37,7 +43,12 @@ public final class PackedReader {
   }
 
   public long readLong() {
-    return (long) PackedWriter.LONGS.get(bytes, skipBytes(Long.BYTES));
+    return getLong(skipBytes(Long.BYTES));
+  }
+
+  /** Returns 8 bytes that {@link #skipBytes} has passed. */
+  long getLong(int sourceOffset) {
+    return (long) PackedWriter.LONGS.get(bytes, sourceOffset);
   }
 
   /** Reads a varint that must not exceed {@code maxCount}; {@code name} is for the error. */
@@ -50,29 +61,13 @@ public final class PackedReader {
     return (value >>> 1) ^ -(value & 1);
   }
 
-  /**
-   * Sets {@code values}, which has {@link ColumnReader#PADDING}, to the {@code count} integers of a
-   * signed block times the power of two {@code unit}. Returns an upper bound of the magnitudes of
-   * the integers.
-   */
-  public long readSignedBlock(double[] values, int count, double unit) {
+  /** Advances past a signed block of {@code count} codes. The next block replaces the view. */
+  public CodeBlock viewSignedBlock(int count) {
     int width = requireAtMost("a bit width", readByte(), PackedWriter.MAX_UNALIGNED_WIDTH);
-    long bias = 1L << width >> 1;
-    if (width == 0) {
-      Arrays.fill(values, 0, count, 0);
-    } else if (bias < FloatColumnFormat.MAX_SHIFTED_MAGNITUDE) {
-      double shifter = FloatColumnFormat.SHIFTER * unit;
-      viewCodes(-bias, width, count)
-          .readCodes(values, count, Double.doubleToRawLongBits(shifter) - bias);
-      subtractShifter(values, count, shifter);
-    } else {
-      viewCodes(-bias, width, count).readCodes(values, count, -bias);
-      CodeBlock.convertIntegers(values, count, unit);
-    }
-    return bias;
+    return viewCodes(-(1L << width >> 1), width, count);
   }
 
-  /** Advances past an integer block of {@code count} codes. */
+  /** Advances past an integer block of {@code count} codes. The next block replaces the view. */
   CodeBlock viewBlock(int count) {
     long base = readSignedVarint();
     int width = readByte();
@@ -80,12 +75,6 @@ public final class PackedReader {
       requireAtMost("a bit width other than 64", width, PackedWriter.MAX_UNALIGNED_WIDTH);
     }
     return viewCodes(base, width, count);
-  }
-
-  private static void subtractShifter(double[] values, int count, double shifter) {
-    for (int index = 0; index < count; index++) {
-      values[index] -= shifter;
-    }
   }
 
   /**
@@ -102,19 +91,26 @@ public final class PackedReader {
 
   private CodeBlock viewCodes(long base, int width, int count) {
     int codeOffset = skipBytes(PackedWriter.countCodeBytes(count, width));
-    return bytes.length - offset >= Long.BYTES
-        ? new CodeBlock(base, width, bytes, codeOffset)
-        : new CodeBlock(base, width, Arrays.copyOfRange(bytes, codeOffset, offset + Long.BYTES), 0);
+    if (bytes.length - offset >= Long.BYTES) {
+      block.setCodes(base, width, bytes, codeOffset);
+    } else {
+      block.setCodes(base, width, Arrays.copyOfRange(bytes, codeOffset, offset + Long.BYTES), 0);
+    }
+    return block;
   }
 
   /** Returns the {@code count} values of an integer block. */
   public long[] readBlock(int count) {
-    CodeBlock block = viewBlock(count);
+    viewBlock(count);
     long[] values = new long[count];
     for (int index = 0; index < count; index++) {
       values[index] = block.base + block.readCode(index);
     }
     return values;
+  }
+
+  CodeBlock getBlock() {
+    return block;
   }
 
   /** Advances by {@code byteCount} and returns the previous offset. */

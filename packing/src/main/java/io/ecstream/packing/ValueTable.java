@@ -35,17 +35,18 @@ final class ValueTable {
     addToSlot(row, bits, hash);
   }
 
-  /** Becomes the entries of {@code sourceTable} to which the first {@code count} codes refer. */
-  void copyEntries(long[] sourceTable, long[] codes, int count) {
+  /** Becomes the table entries of {@code column} to which the first {@code count} codes refer. */
+  void copyEntries(PackedColumn column, long[] codes, int count) {
     clearEntries();
-    if (sourceTable.length == 0) {
+    int sourceSize = column.getTableSize();
+    if (sourceSize == 0) {
       return;
     }
     // Without a branch, because the rows with missing values are unpredictable.
     int referenceCount = 0;
     for (int row = 0; row < count; row++) {
       rows[referenceCount] = row;
-      referenceCount += (int) (((codes[row] - sourceTable.length) & ~codes[row]) >>> 63);
+      referenceCount += (int) (((codes[row] - sourceSize) & ~codes[row]) >>> 63);
     }
     // Each index has its own slot, so the table cannot grow.
     for (int index = 0; index < referenceCount; index++) {
@@ -53,7 +54,7 @@ final class ValueTable {
       addToSlot(rows[index], code, (int) code);
     }
     for (int index = 0; index < size; index++) {
-      entries[index] = sourceTable[(int) entries[index]];
+      entries[index] = column.getTableEntry((int) entries[index]);
     }
   }
 
@@ -88,16 +89,12 @@ final class ValueTable {
     return true;
   }
 
-  static void writeEntries(long[] entries, int count, PackedWriter writer) {
-    writer.writeVarint(count);
-    for (int index = 0; index < count; index++) {
-      writer.writeLong(entries[index]);
-    }
-  }
-
   /** Writes the table, and sets the integer of each added row to {@code base} plus its index. */
   void writeTable(PackedWriter writer, long[] integers, long base) {
-    writeEntries(entries, size, writer);
+    writer.writeVarint(size);
+    for (int index = 0; index < size; index++) {
+      writer.writeLong(entries[index]);
+    }
     for (int index = 0; index < rowCount; index++) {
       integers[rows[index]] = base + entryIndexes[index];
     }

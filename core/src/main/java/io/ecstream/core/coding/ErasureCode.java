@@ -91,6 +91,12 @@ public final class ErasureCode {
    *     least k are non-null
    */
   public double[] decodeMargins(@Nullable ByteBuffer[] replies, int rowCount, double intercept) {
+    return decodeMargins(replies, rowCount, intercept, null);
+  }
+
+  /** Also adds the finite {@code addends[row]} to each margin, before it is rounded. */
+  public double[] decodeMargins(
+      @Nullable ByteBuffer[] replies, int rowCount, double intercept, double @Nullable [] addends) {
     int pieceMask = 0;
     ByteBuffer[] usedReplies = new ByteBuffer[dataPieceCount];
     int usedCount = 0;
@@ -109,7 +115,7 @@ public final class ErasureCode {
     DecodingMatrix matrix =
         matricesByPieceMask.computeIfAbsent(
             pieceMask, mask -> new DecodingMatrix(dataPieceCount, mask));
-    return decoders.get().decodeMargins(matrix, usedReplies, rowCount, intercept);
+    return decoders.get().decodeMargins(matrix, usedReplies, rowCount, intercept, addends);
   }
 
   /** Returns the number of rows of a data piece, or the number of stripes for a parity piece. */

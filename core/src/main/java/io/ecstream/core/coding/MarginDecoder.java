@@ -3,6 +3,7 @@ package io.ecstream.core.coding;
 import io.ecstream.core.numeric.FixedPointAccumulator;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes a micro-batch from k replies. Each margin is first estimated with an error bound, and
@@ -12,6 +13,10 @@ import java.util.Arrays;
 final class MarginDecoder {
   private final ErasureCode code;
   private final Reply[] replies;
+
+  /** The dot products of the rows of the whole micro-batch. */
+  private final SumEstimates estimates = new SumEstimates();
+
   private final SumEstimates lostEstimates = new SumEstimates();
   private final FixedPointAccumulator accumulator = new FixedPointAccumulator();
 
@@ -22,59 +27,62 @@ final class MarginDecoder {
   }
 
   double[] decodeMargins(
-      DecodingMatrix matrix, ByteBuffer[] replyBytes, int rowCount, double intercept) {
-    double[] margins = new double[rowCount];
-    for (int index = 0; index < replies.length; index++) {
-      int piece = matrix.receivedPieces[index];
-      replies[index].readReply(
-          replyBytes[index], code.countPieceRows(piece, rowCount), code.countStripes(rowCount));
-      if (piece < code.getDataPieceCount()) {
-        decodeReceivedPiece(piece, replies[index], intercept, margins);
-      }
+      DecodingMatrix matrix,
+      ByteBuffer[] replyBytes,
+      int rowCount,
+      double intercept,
+      double @Nullable [] addends) {
+    estimateProducts(matrix, replyBytes, rowCount);
+    if (addends != null) {
+      estimates.addTerms(addends, rowCount);
     }
-    for (int index = 0; index < matrix.lostPieces.length; index++) {
-      decodeLostPiece(matrix, index, intercept, margins);
+    double[] margins = estimates.roundSums(intercept, rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      if (Double.isNaN(margins[row])) {
+        int divisor = accumulateProduct(matrix, row, code.countStripes(rowCount));
+        accumulator.addProduct(intercept, divisor, 0);
+        accumulator.addProduct(addends == null ? 0 : addends[row], divisor, 0);
+        margins[row] = accumulator.drainQuotient(divisor);
+      }
     }
     return margins;
   }
 
-  private void decodeReceivedPiece(int piece, Reply reply, double intercept, double[] margins) {
-    int firstRow = code.getFirstRow(piece, margins.length);
-    int rowCount = code.countPieceRows(piece, margins.length);
-    for (int row = 0; row < rowCount; row++) {
-      double margin = reply.estimates.roundSum(row, intercept);
-      if (Double.isNaN(margin)) {
-        reply.accumulateRow(row, 1, accumulator);
-        margin = drainMargin(intercept, 1);
-      }
-      margins[firstRow + row] = margin;
-    }
-  }
-
-  private void decodeLostPiece(
-      DecodingMatrix matrix, int lostIndex, double intercept, double[] margins) {
-    int firstRow = code.getFirstRow(matrix.lostPieces[lostIndex], margins.length);
-    int rowCount = code.countPieceRows(matrix.lostPieces[lostIndex], margins.length);
-    double[] factors = matrix.factors[lostIndex];
-    lostEstimates.clearSums(rowCount);
+  private void estimateProducts(DecodingMatrix matrix, ByteBuffer[] replyBytes, int rowCount) {
+    int stripeCount = code.countStripes(rowCount);
+    estimates.reserveRows(replies.length * stripeCount);
     for (int index = 0; index < replies.length; index++) {
-      lostEstimates.addMultiples(replies[index].estimates, factors[index], rowCount);
-    }
-    lostEstimates.divideSums(matrix.determinant, rowCount);
-    for (int row = 0; row < rowCount; row++) {
-      double margin = lostEstimates.roundSum(row, intercept);
-      if (Double.isNaN(margin)) {
-        for (int index = 0; index < replies.length; index++) {
-          replies[index].accumulateRow(row, factors[index], accumulator);
-        }
-        margin = drainMargin(intercept, matrix.determinant);
+      int piece = matrix.receivedPieces[index];
+      replies[index].readReply(
+          replyBytes[index], code.countPieceRows(piece, rowCount), stripeCount);
+      if (piece < code.getDataPieceCount()) {
+        estimates.copySums(replies[index].estimates, piece * stripeCount, stripeCount);
       }
-      margins[firstRow + row] = margin;
+    }
+    for (int lostIndex = 0; lostIndex < matrix.lostPieces.length; lostIndex++) {
+      lostEstimates.clearSums(stripeCount);
+      for (int index = 0; index < replies.length; index++) {
+        lostEstimates.addMultiples(
+            replies[index].estimates, matrix.factors[lostIndex][index], stripeCount);
+      }
+      lostEstimates.divideSums(matrix.determinant, stripeCount);
+      estimates.copySums(lostEstimates, matrix.lostPieces[lostIndex] * stripeCount, stripeCount);
     }
   }
 
-  private double drainMargin(double intercept, int divisor) {
-    accumulator.addProduct(intercept, divisor, 0);
-    return accumulator.drainQuotient(divisor);
+  /** Adds a multiple of the exact dot product of {@code row}, and returns the factor. */
+  private int accumulateProduct(DecodingMatrix matrix, int row, int stripeCount) {
+    int piece = row / stripeCount;
+    int stripe = row % stripeCount;
+    int lostIndex = Arrays.binarySearch(matrix.lostPieces, piece);
+    if (lostIndex < 0) {
+      replies[Arrays.binarySearch(matrix.receivedPieces, piece)].accumulateRow(
+          stripe, 1, accumulator);
+      return 1;
+    }
+    for (int index = 0; index < replies.length; index++) {
+      replies[index].accumulateRow(stripe, matrix.factors[lostIndex][index], accumulator);
+    }
+    return matrix.determinant;
   }
 }

@@ -1,5 +1,6 @@
 package io.ecstream.core.coding;
 
+import io.ecstream.core.numeric.DigitPlanes;
 import io.ecstream.core.numeric.Kernels;
 import io.ecstream.core.numeric.StandardizedColumns;
 import io.ecstream.core.numeric.ValueRange;

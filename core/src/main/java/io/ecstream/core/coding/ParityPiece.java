@@ -1,5 +1,6 @@
 package io.ecstream.core.coding;
 
+import io.ecstream.core.numeric.DigitPlanes;
 import io.ecstream.core.numeric.TermMatrix;
 import io.ecstream.core.numeric.ValueRange;
 import io.ecstream.packing.ColumnReader;

@@ -32,7 +32,7 @@ public final class PieceProducts {
               .formatted(columns.getColumnCount(), coefficients.length - 1));
     }
     PieceProducts instance = INSTANCES.get();
-    instance.readColumns(columns, coefficients);
+    instance.matrix.readColumns(columns, coefficients);
     return instance.computeReply(OffGridValues.NONE);
   }
 
@@ -43,26 +43,10 @@ public final class PieceProducts {
         new ParityPiece(parityPiece, instance.matrix).readTerms(coefficients));
   }
 
-  private void readColumns(StandardizedColumns columns, double[] coefficients) {
-    matrix.resizeMatrix(columns.getRowCount(), columns.getColumnCount());
-    for (int column = 0; column < columns.getColumnCount(); column++) {
-      matrix.describeColumn(
-          column, columns.readBoundedColumn(matrix.getColumn(column)), coefficients[column]);
-    }
-  }
-
   private ByteBuffer computeReply(OffGridValues offGridValues) {
-    return offGridValues.isEmpty() && tryComputeFixedPoint()
+    return offGridValues.isEmpty() && products.tryCompute(matrix)
         ? Reply.writeFixedPointReply(products, writer)
         : computeTermLists(offGridValues);
-  }
-
-  private boolean tryComputeFixedPoint() {
-    if (products.tryCompute(matrix)) {
-      return true;
-    }
-    matrix.measureColumns();
-    return products.tryCompute(matrix);
   }
 
   private ByteBuffer computeTermLists(OffGridValues offGridValues) {

@@ -2,6 +2,7 @@ package io.ecstream.core.coding;
 
 import static io.ecstream.core.numeric.FixedPointProducts.DIGIT_COUNT;
 
+import io.ecstream.core.numeric.DigitPlanes;
 import io.ecstream.core.numeric.FixedPointAccumulator;
 import io.ecstream.core.numeric.FixedPointProducts;
 import io.ecstream.core.numeric.LittleEndian;

@@ -17,15 +17,27 @@ final class SumEstimates {
   /** The sum of the magnitudes of each row's terms. */
   private double[] magnitudes = {};
 
-  void clearSums(int rowCount) {
+  /** Leaves the sums undefined. */
+  void reserveRows(int rowCount) {
     if (highs.length < rowCount) {
       highs = new double[rowCount];
       lows = new double[rowCount];
       magnitudes = new double[rowCount];
     }
+  }
+
+  void clearSums(int rowCount) {
+    reserveRows(rowCount);
     Arrays.fill(highs, 0, rowCount, 0);
     Arrays.fill(lows, 0, rowCount, 0);
     Arrays.fill(magnitudes, 0, rowCount, 0);
+  }
+
+  /** Replaces the sums from {@code firstRow} on with the first sums of {@code source}. */
+  void copySums(SumEstimates source, int firstRow, int rowCount) {
+    System.arraycopy(source.highs, 0, highs, firstRow, rowCount);
+    System.arraycopy(source.lows, 0, lows, firstRow, rowCount);
+    System.arraycopy(source.magnitudes, 0, magnitudes, firstRow, rowCount);
   }
 
   void addTerm(int row, double term) {
@@ -73,9 +85,14 @@ final class SumEstimates {
     }
   }
 
-  /** Returns the correctly rounded sum of {@code row} and {@code addend}, or NaN if uncertain. */
-  double roundSum(int row, double addend) {
-    return Float64.roundIfCertain(
-        highs[row], lows[row], addend, magnitudes[row] * RELATIVE_ERROR_BOUND);
+  /** Returns the correctly rounded sum of each row and {@code addend}, or NaN if uncertain. */
+  double[] roundSums(double addend, int rowCount) {
+    double[] sums = new double[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      sums[row] =
+          Float64.roundIfCertain(
+              highs[row], lows[row], addend, magnitudes[row] * RELATIVE_ERROR_BOUND);
+    }
+    return sums;
   }
 }

@@ -30,7 +30,7 @@ public final class ExactDotProduct {
     this.terms = terms;
     weightExponents = new int[featureCount];
     for (int index = 0; index < featureCount; index++) {
-      weightExponents[index] = getExponentField(weights[index]) - 2 * Float64.EXPONENT_BIAS;
+      weightExponents[index] = Float64.getExponentField(weights[index]) - 2 * Float64.EXPONENT_BIAS;
     }
   }
 
@@ -118,7 +118,7 @@ public final class ExactDotProduct {
       double nextErrorMiddle = errorMiddle + error;
       low += error - (nextErrorMiddle - errorMiddle);
       errorMiddle = nextErrorMiddle;
-      exponentSlackBits |= getExponentField(value) + weightExponents[index] - minExponent;
+      exponentSlackBits |= Float64.getExponentField(value) + weightExponents[index] - minExponent;
     }
     if (exponentSlackBits < 0) {
       return false;
@@ -127,10 +127,5 @@ public final class ExactDotProduct {
     terms.addTerm(productMiddle + (errorMiddle - middleShifter));
     terms.addTerm(low);
     return true;
-  }
-
-  /** Returns the biased exponent or one less, and 2047 for zero so that it never looks small. */
-  private static int getExponentField(double value) {
-    return (int) (((Double.doubleToRawLongBits(value) << 1) - 1) >>> (Float64.FRACTION_BITS + 1));
   }
 }

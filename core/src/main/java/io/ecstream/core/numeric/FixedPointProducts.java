@@ -8,7 +8,8 @@ import java.util.Arrays;
  *
  * <p>Each digit is a float64 bin that starts at a shifter. Adding to it rounds to the digit's grid,
  * and the remainder goes to the next lower bin, so no addition loses a bit. The loops over rows
- * hold only float64 arithmetic, which the JIT vectorizes without the Vector API.
+ * here hold only float64 arithmetic, which the JIT vectorizes where {@link VectorProducts} is not
+ * used.
  */
 public final class FixedPointProducts {
   public static final int DIGIT_COUNT = 4;
@@ -16,8 +17,7 @@ public final class FixedPointProducts {
   /** The bits of a bin's integer, such that adding it to a shifter keeps the shifter's exponent. */
   private static final int BIN_BITS = 50;
 
-  private static final int NO_BITS = Integer.MAX_VALUE;
-
+  private final double[] shifters = new double[DIGIT_COUNT];
   private double[][] bins = new double[DIGIT_COUNT][0];
   private long[][] digits = new long[DIGIT_COUNT][0];
   private int rowCount;
@@ -29,23 +29,25 @@ public final class FixedPointProducts {
    * digits hold (182 for 40 weights).
    */
   public boolean tryCompute(TermMatrix terms) {
+    return tryCompute(terms, KernelSelection.HAS_VECTORS);
+  }
+
+  boolean tryCompute(TermMatrix terms, boolean usesVectors) {
     if (!trySelectGrid(terms)) {
       return false;
     }
     rowCount = terms.getRowCount();
-    if (rowCount > bins[0].length) {
-      bins = new double[DIGIT_COUNT][rowCount];
-      digits = new long[DIGIT_COUNT][rowCount + Kernels.ALIGNMENT];
+    if (digits[0].length <= Kernels.alignLength(rowCount)) {
+      digits = new long[DIGIT_COUNT][Kernels.alignLength(rowCount) + 1];
     }
     for (int digit = 0; digit < DIGIT_COUNT; digit++) {
-      Arrays.fill(bins[digit], 0, rowCount, getShifter(digit));
+      shifters[digit] =
+          Float64.INTEGER_SHIFTER * Float64.computePowerOfTwo(lowestExponent + digit * digitBits);
     }
-    sumColumns(terms);
-    for (int digit = 0; digit < DIGIT_COUNT; digit++) {
-      convertBins(bins[digit], getShifter(digit), digits[digit]);
-      if (digit > 0) {
-        propagateCarries(digits[digit - 1], digits[digit]);
-      }
+    if (usesVectors && rowCount > 0) {
+      VectorProducts.sumProducts(terms, shifters, digits);
+    } else {
+      sumProducts(terms);
     }
     return true;
   }
@@ -70,34 +72,33 @@ public final class FixedPointProducts {
 
   private boolean trySelectGrid(TermMatrix terms) {
     digitBits = BIN_BITS - (Integer.SIZE - Integer.numberOfLeadingZeros(terms.columnCount));
-    double magnitudeSum = 0;
-    int lowestBitExponent = NO_BITS;
-    for (int column = 0; column < terms.columnCount; column++) {
-      // NaN for a zero weight and an infinite bound, which fails the test of topExponent.
-      magnitudeSum += Math.abs(terms.weights[column]) * terms.maxMagnitudes[column];
-      lowestBitExponent = Math.min(lowestBitExponent, computeLowestBitExponent(terms, column));
-    }
-    int topExponent = magnitudeSum == 0 ? 0 : Math.getExponent(magnitudeSum) + 1;
+    // An infinite or NaN sum fails the test of topExponent.
+    int topExponent = terms.magnitudeSum == 0 ? 0 : Math.getExponent(terms.magnitudeSum) + 1;
     lowestExponent = topExponent - BIN_BITS - (DIGIT_COUNT - 1) * digitBits;
     return topExponent <= TermList.MAX_UNSCALED_EXPONENT
         && lowestExponent >= TermList.MIN_UNSCALED_EXPONENT
-        && lowestBitExponent >= lowestExponent;
+        && terms.lowestBitExponent >= lowestExponent;
   }
 
-  private static int computeLowestBitExponent(TermMatrix terms, int column) {
-    double weight = terms.weights[column];
-    return weight == 0 || terms.maxMagnitudes[column] == 0
-        ? NO_BITS
-        : Math.getExponent(weight) - Float64.FRACTION_BITS + terms.lowestBitExponents[column];
-  }
-
-  private void sumColumns(TermMatrix terms) {
+  private void sumProducts(TermMatrix terms) {
+    if (bins[0].length < rowCount) {
+      bins = new double[DIGIT_COUNT][rowCount];
+    }
+    for (int digit = 0; digit < DIGIT_COUNT; digit++) {
+      Arrays.fill(bins[digit], 0, rowCount, shifters[digit]);
+    }
+    boolean needsAllBins = terms.lowestBitExponent < lowestExponent + digitBits;
     for (int column = 0; column < terms.columnCount; column++) {
-      int lowestBitExponent = computeLowestBitExponent(terms, column);
-      if (lowestBitExponent < lowestExponent + digitBits) {
+      if (needsAllBins) {
         addToAllBins(terms.columns[column], terms.weights[column]);
-      } else if (lowestBitExponent != NO_BITS) {
+      } else {
         addToUpperBins(terms.columns[column], terms.weights[column]);
+      }
+    }
+    for (int digit = 0; digit < DIGIT_COUNT; digit++) {
+      convertBins(bins[digit], shifters[digit], digits[digit]);
+      if (digit > 0) {
+        propagateCarries(digits[digit - 1], digits[digit]);
       }
     }
   }
@@ -178,9 +179,5 @@ public final class FixedPointProducts {
       lows[row] -= carry << bitCount;
       highs[row] += carry;
     }
-  }
-
-  private double getShifter(int digit) {
-    return Float64.INTEGER_SHIFTER * Float64.computePowerOfTwo(lowestExponent + digit * digitBits);
   }
 }

@@ -22,6 +22,11 @@ public final class Float64 {
             : 1L << (exponent - LOWEST_BIT_EXPONENT));
   }
 
+  /** Returns the biased exponent or one less, and 2047 for zero so that it never looks small. */
+  static int getExponentField(double value) {
+    return (int) (((Double.doubleToRawLongBits(value) << 1) - 1) >>> (FRACTION_BITS + 1));
+  }
+
   /** Uses a mask, because missing values would make a branch unpredictable. */
   static double replaceNanWithZero(double value) {
     long bits = Double.doubleToRawLongBits(value);

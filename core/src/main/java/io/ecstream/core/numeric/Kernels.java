@@ -1,7 +1,5 @@
 package io.ecstream.core.numeric;
 
-import io.ecstream.packing.PackedWriter;
-
 /**
  * The inner loops, over arrays of float64 values. Implementations are stateless and give the same
  * bits, except where a method states an error bound.
@@ -65,9 +63,6 @@ public interface Kernels {
    */
   void sumMatchingFactors(
       double[] values, double value, int[] offsets, double[] factors, long[] sums, int length);
-
-  /** Does {@link PackedWriter#writeSignedBlock}, and may overwrite the spare {@code values}. */
-  void writeSignedBlock(long[] values, int count, int shift, int width, PackedWriter writer);
 
   /**
    * Splits each row's dot product into an exact multiple of ulp({@code shifter}) and a remainder,

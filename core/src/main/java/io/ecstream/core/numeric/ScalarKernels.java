@@ -11,7 +11,6 @@ import static io.ecstream.core.numeric.KernelConstants.LOG2_E;
 import static io.ecstream.core.numeric.KernelConstants.LOW_GRID_SHIFTER;
 import static io.ecstream.core.numeric.KernelConstants.MIN_EXP_ARGUMENT;
 
-import io.ecstream.packing.PackedWriter;
 import java.util.Arrays;
 
 /** The kernels in plain Java. They define the bits that {@link VectorKernels} reproduces. */
@@ -80,12 +79,6 @@ final class ScalarKernels implements Kernels {
       }
       sums[index] = (long) sum;
     }
-  }
-
-  @Override
-  public void writeSignedBlock(
-      long[] values, int count, int shift, int width, PackedWriter writer) {
-    writer.writeSignedBlock(values, count, shift, width);
   }
 
   @Override

@@ -2,7 +2,10 @@ package io.ecstream.core.numeric;
 
 import io.ecstream.packing.ColumnReader;
 import io.ecstream.packing.FloatMatrix;
+import io.ecstream.packing.FloatMatrixCodec;
 import io.ecstream.packing.PackedColumn;
+import io.ecstream.packing.PackedReader;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -17,25 +20,35 @@ public final class StandardizedColumns extends ColumnReader {
   /** Below this magnitude, the rounding errors of a dividend are a small fraction of 1. */
   private static final double MAX_BOUNDED_DIVIDEND = 0x1p48;
 
-  private static final boolean HAS_VECTORS = !(Kernels.getPreferred() instanceof ScalarKernels);
-
-  private final FloatMatrix matrix;
+  /** Null if the matrix is packed. */
   private final @Nullable ColumnReader plainColumns;
+
+  private final PackedReader reader;
+  private final PackedColumn column;
   private final double[] offsets;
   private final double[] scales;
-  private final double[] entries;
-  private final long[] entryRows;
+  private double[] entries = {};
+  private long[] entryRows = {};
   private int nextColumn;
 
   /** {@code offsets} and {@code scales} have at least one element for each column. */
   public StandardizedColumns(FloatMatrix matrix, double[] offsets, double[] scales) {
-    super(matrix.getRowCount(), matrix.getColumnCount());
-    this.matrix = matrix;
+    this(matrix.viewBytes(), matrix.getRowCount(), matrix.getColumnCount(), offsets, scales);
+  }
+
+  /**
+   * Reads the bytes of a {@link FloatMatrix} without checking them first. A read throws {@link
+   * IllegalArgumentException} when it reaches a malformed column.
+   */
+  public StandardizedColumns(
+      ByteBuffer matrix, int rowCount, int columnCount, double[] offsets, double[] scales) {
+    super(rowCount, columnCount);
     this.offsets = offsets;
     this.scales = scales;
-    plainColumns = matrix.isPlain() ? matrix.readColumns() : null;
-    entries = new double[getRowCount() + PADDING];
-    entryRows = new long[getRowCount() / Long.SIZE + 1];
+    boolean isPlain = FloatMatrixCodec.isPlain(matrix, rowCount, columnCount);
+    plainColumns = isPlain ? new FloatMatrix(matrix, rowCount, columnCount).readColumns() : null;
+    reader = new PackedReader(isPlain ? ByteBuffer.allocate(0) : matrix);
+    column = new PackedColumn(reader, rowCount);
   }
 
   /** Returns the columns of a {@code matrix} that is already standardized. */
@@ -47,7 +60,24 @@ public final class StandardizedColumns extends ColumnReader {
 
   @Override
   public void readColumn(double[] values) {
-    readBoundedColumn(values);
+    int rowCount = getRowCount();
+    double offset = offsets[nextColumn];
+    double scale = scales[nextColumn++];
+    if (plainColumns != null) {
+      plainColumns.readColumn(values);
+      standardizeValues(values, rowCount, 0, offset, scale);
+      replaceNans(values, rowCount);
+      return;
+    }
+    column.readNext();
+    if (nextColumn == getColumnCount()) {
+      reader.requireEnd();
+    }
+    if (KernelSelection.HAS_VECTORS && VectorDecoder.canDecodeColumn(column, rowCount)) {
+      VectorDecoder.decodeColumn(column, offset, scale, values, Kernels.alignLength(rowCount));
+    } else {
+      decodeColumn(offset, scale, values);
+    }
   }
 
   /**
@@ -55,65 +85,49 @@ public final class StandardizedColumns extends ColumnReader {
    * its header, so they can be wider than {@link ValueRange#measureValues}, and infinite.
    */
   public ValueRange readBoundedColumn(double[] values) {
-    int rowCount = getRowCount();
-    int index = nextColumn++;
-    double offset = offsets[index];
-    double scale = scales[index];
-    if (plainColumns != null) {
-      plainColumns.readColumn(values);
-      standardizeValues(values, rowCount, 0, offset, scale);
-      return measureColumn(values);
-    }
-    PackedColumn column = matrix.getPackedColumn(index);
-    boolean usesVectors = HAS_VECTORS && VectorDecoder.canDecode(column, rowCount);
-    int entryCount = usesVectors ? column.getTableSize() : column.getEntryCount();
-    column.readEntries(entries, entryCount);
-    ValueRange entryRange = standardizeEntries(entryCount, offset, scale);
-    if (usesVectors) {
-      VectorDecoder.decodeColumn(
-          column, entries, offset, scale, values, Kernels.alignLength(rowCount));
-    } else if (column.hasOnlyEntries()) {
-      column.applyEntries(entries, values, entryRows);
-      return entryRange;
-    } else {
-      decodeColumn(column, offset, scale, values);
-    }
-    return column.isDecimal() && Math.abs(offset * column.getDivisor()) < MAX_BOUNDED_DIVIDEND
-        ? boundDecimals(column, offset, scale, entryRange)
-        : measureColumn(values);
+    double offset = offsets[nextColumn];
+    double scale = scales[nextColumn];
+    readColumn(values);
+    return plainColumns == null
+            && column.isDecimal()
+            && Math.abs(offset * column.getDivisor()) < MAX_BOUNDED_DIVIDEND
+        ? boundDecimals(offset, scale)
+        : ValueRange.measureValues(values, getRowCount());
   }
 
-  private void decodeColumn(PackedColumn column, double offset, double scale, double[] values) {
-    double shifter = column.readDividends(values, entryRows);
-    double divisor = column.getDivisor();
-    if (divisor == 1) {
-      standardizeValues(values, getRowCount(), shifter, offset, scale);
-    } else {
-      standardizeQuotients(values, getRowCount(), shifter, divisor, offset, scale);
+  private void decodeColumn(double offset, double scale, double[] values) {
+    int rowCount = getRowCount();
+    if (entries.length == 0) {
+      entries = new double[rowCount + PADDING];
+      entryRows = new long[rowCount / Long.SIZE + 1];
+    }
+    int entryCount = column.getEntryCount();
+    for (int code = 0; code < entryCount; code++) {
+      entries[code] = standardizeCode(column, code, offset, scale);
+    }
+    if (!column.hasOnlyEntries()) {
+      double shifter = column.readDividends(values, entryRows);
+      double divisor = column.getDivisor();
+      if (divisor == 1) {
+        standardizeValues(values, rowCount, shifter, offset, scale);
+      } else {
+        standardizeQuotients(values, rowCount, shifter, divisor, offset, scale);
+      }
+      if (!column.isDecimal()) {
+        replaceNans(values, rowCount);
+      }
     }
     column.applyEntries(entries, values, entryRows);
   }
 
-  private ValueRange standardizeEntries(int count, double offset, double scale) {
-    ValueRange.Builder range = new ValueRange.Builder();
-    for (int index = 0; index < count; index++) {
-      entries[index] = Float64.replaceNanWithZero((entries[index] - offset) / scale);
-      range.addValue(entries[index]);
-    }
-    return range.build();
+  static double standardizeCode(PackedColumn column, int code, double offset, double scale) {
+    return Float64.replaceNanWithZero((column.convertCode(code) - offset) / scale);
   }
 
-  /** Also replaces NaN, which is rare outside a column's table. */
-  private ValueRange measureColumn(double[] values) {
-    int rowCount = getRowCount();
-    ValueRange range = ValueRange.measureValues(values, rowCount);
-    if (!Double.isNaN(range.maxMagnitude())) {
-      return range;
-    }
-    for (int row = 0; row < rowCount; row++) {
+  private static void replaceNans(double[] values, int count) {
+    for (int row = 0; row < count; row++) {
       values[row] = Float64.replaceNanWithZero(values[row]);
     }
-    return ValueRange.measureValues(values, rowCount);
   }
 
   /**
@@ -121,8 +135,12 @@ public final class StandardizedColumns extends ColumnReader {
    * at an end of the dividends, and the smallest at the integer nearest to the offset: each other
    * integer is at least 1/2 away, and more than 1/4 after rounding.
    */
-  private static ValueRange boundDecimals(
-      PackedColumn column, double offset, double scale, ValueRange entryRange) {
+  private ValueRange boundDecimals(double offset, double scale) {
+    ValueRange.Builder entryBuilder = new ValueRange.Builder();
+    for (int code = 0; code < column.getTableSize(); code++) {
+      entryBuilder.addValue(standardizeCode(column, code, offset, scale));
+    }
+    ValueRange entryRange = entryBuilder.build();
     double divisor = column.getDivisor();
     ValueRange.Builder range = new ValueRange.Builder();
     range.addValue((column.getMinDividend() / divisor - offset) / scale);

@@ -4,15 +4,20 @@ import io.ecstream.packing.ColumnReader;
 import java.util.Arrays;
 
 /**
- * Columns of finite float64 values, each with the weight to multiply it by. One thread's scratch
- * space: not thread-safe.
+ * Columns of finite float64 values, each with the weight to multiply it by, and bounds on the bits
+ * of those products. One thread's scratch space: not thread-safe.
  */
 public final class TermMatrix {
   double[][] columns = {};
   double[] weights = {};
-  double[] maxMagnitudes = {};
-  int[] lowestBitExponents = {};
   int columnCount;
+
+  /** Bounds the sum of the magnitudes of each row's products, but for rounding errors. */
+  double magnitudeSum;
+
+  /** Every exact product is a multiple of 2^lowestBitExponent. */
+  int lowestBitExponent;
+
   private int rowCount;
   private int rowCapacity;
 
@@ -20,13 +25,13 @@ public final class TermMatrix {
   public void resizeMatrix(int rowCount, int columnCount) {
     if (rowCount > rowCapacity || columnCount > columns.length) {
       rowCapacity = rowCount;
-      columns = new double[columnCount][rowCount + ColumnReader.PADDING];
+      columns = new double[columnCount][rowCapacity + ColumnReader.PADDING];
       weights = new double[columnCount];
-      maxMagnitudes = new double[columnCount];
-      lowestBitExponents = new int[columnCount];
     }
     this.rowCount = rowCount;
     this.columnCount = columnCount;
+    magnitudeSum = 0;
+    lowestBitExponent = Integer.MAX_VALUE;
   }
 
   /** Returns the array that the caller is to fill, with {@link ColumnReader#PADDING}. */
@@ -36,17 +41,44 @@ public final class TermMatrix {
 
   /** Completes a column, all of whose values are within {@code range}. */
   public void describeColumn(int column, ValueRange range, double weight) {
-    maxMagnitudes[column] = range.maxMagnitude();
-    lowestBitExponents[column] = range.lowestBitExponent();
     weights[column] = weight;
+    magnitudeSum += Math.abs(weight) * range.maxMagnitude();
+    if (weight != 0 && range.maxMagnitude() != 0) {
+      int weightBitExponent = Math.getExponent(weight) - Float64.FRACTION_BITS;
+      lowestBitExponent =
+          Math.min(lowestBitExponent, weightBitExponent + range.lowestBitExponent());
+    }
   }
 
-  /** Narrows the range of each column to that of its values. */
-  public void measureColumns() {
+  /** Becomes the columns of {@code source}, with the first elements of {@code coefficients}. */
+  public void readColumns(ColumnReader source, double[] coefficients) {
+    readColumns(source, coefficients, KernelSelection.HAS_VECTORS);
+  }
+
+  void readColumns(ColumnReader source, double[] coefficients, boolean usesVectors) {
+    resizeMatrix(source.getRowCount(), source.getColumnCount());
+    System.arraycopy(coefficients, 0, weights, 0, columnCount);
     for (int column = 0; column < columnCount; column++) {
-      ValueRange range = ValueRange.measureValues(columns[column], rowCount);
-      maxMagnitudes[column] = range.maxMagnitude();
-      lowestBitExponents[column] = Math.max(lowestBitExponents[column], range.lowestBitExponent());
+      source.readColumn(columns[column]);
+      clearPadding(columns[column], rowCount);
+    }
+    if (usesVectors && rowCount > 0) {
+      VectorProducts.measureProducts(this);
+    } else {
+      measureProducts();
+    }
+  }
+
+  /** A constant number of stores is cheaper than a call of {@link Arrays#fill}. */
+  private static void clearPadding(double[] values, int rowCount) {
+    for (int index = 0; index < Kernels.ALIGNMENT - 1; index++) {
+      values[rowCount + index] = 0;
+    }
+  }
+
+  private void measureProducts() {
+    for (int column = 0; column < columnCount; column++) {
+      describeColumn(column, ValueRange.measureValues(columns[column], rowCount), weights[column]);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.ecstream.core.numeric;
 
+import static io.ecstream.core.numeric.StandardizedColumns.standardizeCode;
+
 import io.ecstream.packing.CodeBlock;
 import io.ecstream.packing.PackedColumn;
 import jdk.incubator.vector.ByteVector;
@@ -9,9 +11,9 @@ import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
- * Unpacks and standardizes a column on the Vector API, with the bits that {@link
- * StandardizedColumns} gives without it. As in {@link VectorKernels}, no kernel branches on a
- * value.
+ * Unpacks columns and planes on the Vector API, with the bits that {@link StandardizedColumns} and
+ * {@link CodeBlock#readIntegers} give without it. As in {@link VectorKernels}, no kernel branches
+ * on a value.
  */
 final class VectorDecoder {
   private static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;
@@ -22,13 +24,17 @@ final class VectorDecoder {
   /** This many codes take a whole number of bytes, which is their width. */
   private static final int GROUP_SIZE = Byte.SIZE;
 
+  private static final int WIDTH_COUNT = Long.SIZE + 1;
   private static final int MAX_TABLE_SIZE = 2;
 
+  /** The sum of a signed integer of this width and a shifter keeps the shifter's exponent. */
+  private static final int MAX_SHIFTED_WIDTH = 52;
+
   /** For each width and each code of a group: the index of each of its bytes in its vector. */
-  private static final byte[] BYTE_INDEXES = new byte[Long.SIZE * GROUP_SIZE * Long.BYTES];
+  private static final byte[] BYTE_INDEXES = new byte[WIDTH_COUNT * GROUP_SIZE * Long.BYTES];
 
   /** For each width and each code of a group: the index of its first bit in its first byte. */
-  private static final long[] BIT_INDEXES = new long[Long.SIZE * GROUP_SIZE];
+  private static final long[] BIT_INDEXES = new long[WIDTH_COUNT * GROUP_SIZE];
 
   static {
     for (int index = 0; index < BIT_INDEXES.length; index++) {
@@ -45,49 +51,36 @@ final class VectorDecoder {
 
   private VectorDecoder() {}
 
-  /** The last load may extend by one vector beyond the codes. */
-  static boolean canDecode(PackedColumn column, int rowCount) {
-    CodeBlock block = column.getBlock();
-    long endOffset =
-        block.getOffset() + (long) Math.ceilDiv(rowCount, GROUP_SIZE) * block.getWidth();
+  static boolean canDecodeColumn(PackedColumn column, int rowCount) {
     return column.getTableSize() <= MAX_TABLE_SIZE
-        && block.getWidth() < Long.SIZE
-        && endOffset + BYTES.length() <= block.getBytes().length
-        && (column.hasSmallDividends() || !column.isDecimal());
+        && canLoadCodes(column.getBlock(), rowCount)
+        && (!column.isDecimal() || column.hasSmallDividends());
   }
 
-  /** {@code entries} holds the standardized table, and has room for the largest. */
-  static void decodeColumn(
-      PackedColumn column,
-      double[] entries,
-      double offset,
-      double scale,
-      double[] values,
-      int length) {
-    CodeBlock block = column.getBlock();
-    long bias = column.getCodeBias();
-    readCodes(block.getBytes(), block.getOffset(), block.getWidth(), bias, values, length);
-    // No code is -1.
-    long firstKey = bias + Math.min(0, column.getTableSize() - 1);
-    long secondKey = bias + 2L * (column.getTableSize() / 2) - 1;
-    if (column.isDecimal()) {
-      convertDecimals(
-          values, length, firstKey, secondKey, entries, column.getDivisor(), offset, scale);
-    } else {
-      convertBinaries(
-          values, length, firstKey, secondKey, entries, column.getShift(), offset, scale);
-    }
+  static boolean canDecodeIntegers(CodeBlock block, int count) {
+    return block.getWidth() <= MAX_SHIFTED_WIDTH && canLoadCodes(block, count);
   }
 
-  /** Sets the bits of each value to {@code bias + code}. */
-  static void readCodes(
-      byte[] bytes, int offset, int width, long bias, double[] values, int length) {
-    long mask = (1L << width) - 1;
+  /** The last load may extend by one vector beyond the codes. */
+  private static boolean canLoadCodes(CodeBlock block, int count) {
+    long groupCount = Kernels.alignLength(count) / GROUP_SIZE;
+    return count > 0
+        && block.getOffset() + groupCount * block.getWidth() + BYTES.length()
+            <= block.getBytes().length;
+  }
+
+  /** Does {@link CodeBlock#readIntegers}. */
+  static void decodeIntegers(CodeBlock block, double unit, double[] values, int length) {
+    byte[] bytes = block.getBytes();
+    int width = block.getWidth();
+    long mask = block.getCodeMask();
+    double shifter = Float64.INTEGER_SHIFTER * unit;
+    long bias = Double.doubleToRawLongBits(shifter) + block.getBase();
     for (int firstCode = 0; firstCode < GROUP_SIZE; firstCode += LANE_COUNT) {
       int tableIndex = width * GROUP_SIZE + firstCode;
       ByteVector byteIndexes = ByteVector.fromArray(BYTES, BYTE_INDEXES, tableIndex * Long.BYTES);
       LongVector bitIndexes = LongVector.fromArray(LONGS, BIT_INDEXES, tableIndex);
-      int groupOffset = offset + firstCode * width / Byte.SIZE;
+      int groupOffset = block.getOffset() + firstCode * width / Byte.SIZE;
       for (int index = firstCode; index < length; index += GROUP_SIZE, groupOffset += width) {
         byteIndexes
             .selectFrom(ByteVector.fromArray(BYTES, bytes, groupOffset))
@@ -96,8 +89,25 @@ final class VectorDecoder {
             .and(mask)
             .add(bias)
             .reinterpretAsDoubles()
+            .sub(shifter)
             .intoArray(values, index);
       }
+    }
+  }
+
+  /** Sets {@code values} to the standardized column. */
+  static void decodeColumn(
+      PackedColumn column, double offset, double scale, double[] values, int length) {
+    // The kernels replace the codes 0 and 1 whatever the size of the table.
+    long firstBits = Double.doubleToRawLongBits(standardizeCode(column, 0, offset, scale));
+    long secondBits = Double.doubleToRawLongBits(standardizeCode(column, 1, offset, scale));
+    CodeBlock block = column.getBlock();
+    if (column.isDecimal()) {
+      decodeDecimals(
+          block, firstBits, secondBits, column.getDivisor(), offset, scale, values, length);
+    } else {
+      decodeBinaries(
+          block, firstBits, secondBits, column.getShift(), offset, scale, values, length);
     }
   }
 
@@ -106,62 +116,97 @@ final class VectorDecoder {
    * estimate is within one ulp of the quotient, and the reciprocal is correctly rounded: by
    * Markstein's theorem the corrected estimate is then correctly rounded.
    */
-  static void convertDecimals(
-      double[] values,
-      int length,
-      long firstKey,
-      long secondKey,
-      double[] entries,
+  static void decodeDecimals(
+      CodeBlock block,
+      long firstBits,
+      long secondBits,
       double divisor,
       double offset,
-      double scale) {
+      double scale,
+      double[] values,
+      int length) {
+    byte[] bytes = block.getBytes();
+    int width = block.getWidth();
+    long mask = block.getCodeMask();
+    long bias = Double.doubleToRawLongBits(Float64.INTEGER_SHIFTER) + block.getBase();
     double reciprocal = 1 / divisor;
-    double reciprocalError = Math.fma(-reciprocal, divisor, 1) / divisor;
+    double reciprocalError = Math.fma(-reciprocal, divisor, 1) * reciprocal;
     DoubleVector reciprocals = DoubleVector.broadcast(DOUBLES, reciprocal);
     DoubleVector negatedDivisors = DoubleVector.broadcast(DOUBLES, -divisor);
-    LongVector firstEntry = LongVector.broadcast(LONGS, Double.doubleToRawLongBits(entries[0]));
-    LongVector secondEntry = LongVector.broadcast(LONGS, Double.doubleToRawLongBits(entries[1]));
-    for (int index = 0; index < length; index += LANE_COUNT) {
-      DoubleVector shifted = DoubleVector.fromArray(DOUBLES, values, index);
-      DoubleVector dividend = shifted.sub(Float64.INTEGER_SHIFTER);
-      DoubleVector estimate = dividend.fma(reciprocals, dividend.mul(reciprocalError));
-      DoubleVector quotient = estimate.fma(negatedDivisors, dividend).fma(reciprocals, estimate);
-      LongVector keys = shifted.reinterpretAsLongs();
-      quotient
-          .sub(offset)
-          .div(scale)
-          .reinterpretAsLongs()
-          .blend(firstEntry, keys.eq(firstKey))
-          .blend(secondEntry, keys.eq(secondKey))
-          .reinterpretAsDoubles()
-          .intoArray(values, index);
+    LongVector firstEntry = LongVector.broadcast(LONGS, firstBits);
+    LongVector secondEntry = LongVector.broadcast(LONGS, secondBits);
+    for (int firstCode = 0; firstCode < GROUP_SIZE; firstCode += LANE_COUNT) {
+      int tableIndex = width * GROUP_SIZE + firstCode;
+      ByteVector byteIndexes = ByteVector.fromArray(BYTES, BYTE_INDEXES, tableIndex * Long.BYTES);
+      LongVector bitIndexes = LongVector.fromArray(LONGS, BIT_INDEXES, tableIndex);
+      int groupOffset = block.getOffset() + firstCode * width / Byte.SIZE;
+      for (int index = firstCode; index < length; index += GROUP_SIZE, groupOffset += width) {
+        LongVector codes =
+            byteIndexes
+                .selectFrom(ByteVector.fromArray(BYTES, bytes, groupOffset))
+                .reinterpretAsLongs()
+                .lanewise(VectorOperators.LSHR, bitIndexes)
+                .and(mask);
+        DoubleVector dividend = codes.add(bias).reinterpretAsDoubles().sub(Float64.INTEGER_SHIFTER);
+        DoubleVector estimate = dividend.fma(reciprocals, dividend.mul(reciprocalError));
+        estimate
+            .fma(negatedDivisors, dividend)
+            .fma(reciprocals, estimate)
+            .sub(offset)
+            .div(scale)
+            .reinterpretAsLongs()
+            .blend(firstEntry, codes.eq(0))
+            .blend(secondEntry, codes.eq(1))
+            .reinterpretAsDoubles()
+            .intoArray(values, index);
+      }
     }
   }
 
-  static void convertBinaries(
-      double[] values,
-      int length,
-      long firstKey,
-      long secondKey,
-      double[] entries,
+  static void decodeBinaries(
+      CodeBlock block,
+      long firstBits,
+      long secondBits,
       int shift,
       double offset,
-      double scale) {
-    LongVector firstEntry = LongVector.broadcast(LONGS, Double.doubleToRawLongBits(entries[0]));
-    LongVector secondEntry = LongVector.broadcast(LONGS, Double.doubleToRawLongBits(entries[1]));
-    for (int index = 0; index < length; index += LANE_COUNT) {
-      LongVector keys = DoubleVector.fromArray(DOUBLES, values, index).reinterpretAsLongs();
-      keys.lanewise(VectorOperators.LSHR, 1)
-          .lanewise(VectorOperators.LSHL, shift)
-          .or(keys.lanewise(VectorOperators.LSHL, Long.SIZE - 1))
-          .reinterpretAsDoubles()
-          .sub(offset)
-          .div(scale)
-          .reinterpretAsLongs()
-          .blend(firstEntry, keys.eq(firstKey))
-          .blend(secondEntry, keys.eq(secondKey))
-          .reinterpretAsDoubles()
-          .intoArray(values, index);
+      double scale,
+      double[] values,
+      int length) {
+    byte[] bytes = block.getBytes();
+    int width = block.getWidth();
+    long mask = block.getCodeMask();
+    long base = block.getBase();
+    LongVector firstEntry = LongVector.broadcast(LONGS, firstBits);
+    LongVector secondEntry = LongVector.broadcast(LONGS, secondBits);
+    for (int firstCode = 0; firstCode < GROUP_SIZE; firstCode += LANE_COUNT) {
+      int tableIndex = width * GROUP_SIZE + firstCode;
+      ByteVector byteIndexes = ByteVector.fromArray(BYTES, BYTE_INDEXES, tableIndex * Long.BYTES);
+      LongVector bitIndexes = LongVector.fromArray(LONGS, BIT_INDEXES, tableIndex);
+      int groupOffset = block.getOffset() + firstCode * width / Byte.SIZE;
+      for (int index = firstCode; index < length; index += GROUP_SIZE, groupOffset += width) {
+        LongVector codes =
+            byteIndexes
+                .selectFrom(ByteVector.fromArray(BYTES, bytes, groupOffset))
+                .reinterpretAsLongs()
+                .lanewise(VectorOperators.LSHR, bitIndexes)
+                .and(mask);
+        LongVector integers = codes.add(base);
+        DoubleVector standardized =
+            integers
+                .lanewise(VectorOperators.LSHR, 1)
+                .lanewise(VectorOperators.LSHL, shift)
+                .or(integers.lanewise(VectorOperators.LSHL, Long.SIZE - 1))
+                .reinterpretAsDoubles()
+                .sub(offset)
+                .div(scale);
+        DoubleVector.zero(DOUBLES)
+            .blend(standardized, standardized.eq(standardized))
+            .reinterpretAsLongs()
+            .blend(firstEntry, codes.eq(0))
+            .blend(secondEntry, codes.eq(1))
+            .reinterpretAsDoubles()
+            .intoArray(values, index);
+      }
     }
   }
 }

@@ -47,6 +47,16 @@ final class VectorEncoder {
 
   private VectorEncoder() {}
 
+  /** Does {@link DigitPlanes#findBitTransitions}. */
+  static long findBitTransitions(long[] digits, int length) {
+    LongVector transitions = LongVector.zero(LONGS);
+    for (int index = 0; index < length; index += LANE_COUNT) {
+      LongVector digit = LongVector.fromArray(LONGS, digits, index);
+      transitions = transitions.or(digit.lanewise(VectorOperators.XOR, digit.add(digit)));
+    }
+    return transitions.reduceLanes(VectorOperators.OR);
+  }
+
   static void writeSignedBlock(
       long[] values, int count, int shift, int width, PackedWriter writer) {
     if (width < MIN_WIDTH) {

@@ -11,7 +11,6 @@ import static io.ecstream.core.numeric.KernelConstants.LOG2_E;
 import static io.ecstream.core.numeric.KernelConstants.LOW_GRID_SHIFTER;
 import static io.ecstream.core.numeric.KernelConstants.MIN_EXP_ARGUMENT;
 
-import io.ecstream.packing.PackedWriter;
 import java.util.Arrays;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.LongVector;
@@ -126,12 +125,6 @@ final class VectorKernels implements Kernels {
           .sub(Double.doubleToRawLongBits(INTEGER_SHIFTER))
           .intoArray(sums, index);
     }
-  }
-
-  @Override
-  public void writeSignedBlock(
-      long[] values, int count, int shift, int width, PackedWriter writer) {
-    VectorEncoder.writeSignedBlock(values, count, shift, width, writer);
   }
 
   @Override

@@ -1,11 +1,15 @@
 package io.ecstream.core.numeric;
 
 import com.sun.management.ThreadMXBean;
+import io.ecstream.packing.CodeBlock;
+import io.ecstream.packing.PackedReader;
 import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 
 /**
  * Has C2 compile each vector kernel by itself, before any caller inlines it. A caller that is later
@@ -29,13 +33,15 @@ public final class VectorWarmUp {
 
   /** Waits once for each JVM, and gives up after 9,000 polls on a kernel that keeps allocating. */
   public static synchronized void awaitCompilation() {
-    Kernels kernels = Kernels.getPreferred();
-    if (hasRun || kernels instanceof ScalarKernels) {
+    if (hasRun || !KernelSelection.HAS_VECTORS) {
       return;
     }
     hasRun = true;
     ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
-    List<IntConsumer> pendingProbes = createProbes(kernels);
+    List<IntConsumer> pendingProbes = createProductProbes();
+    if (!(Kernels.getPreferred() instanceof ScalarKernels)) {
+      pendingProbes.addAll(createProbes(Kernels.getPreferred()));
+    }
     for (int pass = 0; pass < MAX_PASS_COUNT && !pendingProbes.isEmpty(); pass++) {
       pendingProbes.removeIf(
           probe -> {
@@ -51,7 +57,31 @@ public final class VectorWarmUp {
     }
   }
 
-  /** Returns one call of each kernel, as a function of the row length. */
+  /** Returns one call of each kernel that a processor needs, as a function of the row length. */
+  private static List<IntConsumer> createProductProbes() {
+    double[] values = new double[ROW_LENGTH];
+    long[][] digits = new long[FixedPointProducts.DIGIT_COUNT][ROW_LENGTH + 1];
+    byte[] bytes = new byte[ROW_LENGTH * Long.BYTES];
+    CodeBlock block = new PackedReader(ByteBuffer.wrap(bytes)).viewSignedBlock(0);
+    TermMatrix terms = new TermMatrix();
+    terms.resizeMatrix(ROW_LENGTH, ROW_LENGTH);
+    IntFunction<TermMatrix> resizedTerms =
+        length -> {
+          terms.resizeMatrix(length, length == ROW_LENGTH ? ROW_COUNT : 1);
+          return terms;
+        };
+    List<IntConsumer> probes = new ArrayList<>();
+    probes.add(length -> VectorDecoder.decodeDecimals(block, 0, 0, 1, 0, 1, values, length));
+    probes.add(length -> VectorDecoder.decodeBinaries(block, 0, 0, 1, 0, 1, values, length));
+    probes.add(length -> VectorDecoder.decodeIntegers(block, 1, values, length));
+    probes.add(length -> VectorProducts.measureProducts(resizedTerms.apply(length)));
+    probes.add(length -> VectorProducts.sumProducts(resizedTerms.apply(length), values, digits));
+    probes.add(length -> VectorEncoder.findBitTransitions(digits[0], length));
+    probes.add(length -> VectorEncoder.writeCodes(digits[0], length, 0, 0, 8, bytes, 0));
+    return probes;
+  }
+
+  /** Returns one call of each of the {@code kernels}. */
   private static List<IntConsumer> createProbes(Kernels kernels) {
     double[] values = new double[ROW_COUNT * ROW_LENGTH];
     double[] zeros = new double[ROW_LENGTH];
@@ -83,11 +113,6 @@ public final class VectorWarmUp {
         length ->
             kernels.accumulateColumnGradient(columns, 0, length, zeros, 1, integers, integers, 0));
     probes.add(length -> kernels.findRowMagnitudes(columns, 0, length, zeros));
-    byte[] bytes = new byte[ROW_LENGTH * Long.BYTES];
-    probes.add(length -> VectorEncoder.writeCodes(integers, length, 0, 0, 8, bytes, 0));
-    probes.add(length -> VectorDecoder.readCodes(bytes, 0, 1, 0, values, length));
-    probes.add(length -> VectorDecoder.convertDecimals(values, length, 0, 1, zeros, 1, 0, 1));
-    probes.add(length -> VectorDecoder.convertBinaries(values, length, 0, 1, zeros, 1, 0, 1));
     return probes;
   }
 }

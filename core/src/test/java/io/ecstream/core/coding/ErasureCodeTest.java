@@ -54,6 +54,25 @@ class ErasureCodeTest {
     verifyEveryPattern(ErasureCode.of(3, 2), distribution, 4, 4096, 1);
   }
 
+  @ParameterizedTest
+  @EnumSource(RowDistribution.class)
+  void addsEachRowsAddendBeforeRounding(RowDistribution distribution) {
+    SplittableRandom random = new SplittableRandom(1);
+    int rowCount = 37;
+    double[] rows = distribution.drawRows(random, rowCount, 1);
+    double[] addends = distribution.drawRows(random, rowCount, 1);
+    double[] coefficients = distribution.drawCoefficients(random, 1);
+    double[] extendedRows = new double[2 * rowCount];
+    Arrays.setAll(extendedRows, index -> (index % 2 == 0 ? rows : addends)[index / 2]);
+    double[] expected =
+        ExactOracle.computeMargins(
+            extendedRows, new double[] {coefficients[0], 1, coefficients[1]});
+    @Nullable ByteBuffer[] replies = computeReplies(CODE, rows, coefficients);
+    replies[2] = null;
+    replies[7] = null;
+    assertThat(CODE.decodeMargins(replies, rowCount, coefficients[1], addends)).isEqualTo(expected);
+  }
+
   @Test
   void keepsEveryBitWhenAllTermsOfAParityRowHaveOneSign() {
     for (int dataCount = 2; dataCount <= ErasureCode.MAX_DATA_PIECES; dataCount++) {

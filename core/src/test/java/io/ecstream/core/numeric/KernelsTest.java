@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.ecstream.core.ExactOracle;
 import io.ecstream.core.RowDistribution;
+import io.ecstream.packing.CodeBlock;
 import io.ecstream.packing.PackedReader;
 import io.ecstream.packing.PackedWriter;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -53,12 +55,19 @@ class KernelsTest {
         Arrays.setAll(values, index -> values[index] << shift);
         PackedWriter scalarWriter = new PackedWriter(0);
         PackedWriter vectorWriter = new PackedWriter(0);
-        SCALAR.writeSignedBlock(values, count, shift, width, scalarWriter);
-        VECTOR.writeSignedBlock(values, count, shift, width, vectorWriter);
+        scalarWriter.writeSignedBlock(values, count, shift, width);
+        VectorEncoder.writeSignedBlock(values, count, shift, width, vectorWriter);
         assertThat(vectorWriter.toBuffer()).isEqualTo(scalarWriter.toBuffer());
         double[] actual = new double[values.length];
-        new PackedReader(vectorWriter.toBuffer()).readSignedBlock(actual, count, 1);
+        CodeBlock block = viewPaddedBlock(vectorWriter, count);
+        block.readIntegers(actual, count, 1);
         assertThat(Arrays.copyOf(actual, count)).isEqualTo(expected);
+        if (count > 0 && width <= 52) {
+          assertThat(VectorDecoder.canDecodeIntegers(block, count)).isTrue();
+          Arrays.fill(actual, Double.NaN);
+          VectorDecoder.decodeIntegers(block, 1, actual, Kernels.alignLength(count));
+          assertThat(Arrays.copyOf(actual, count)).isEqualTo(expected);
+        }
       }
     }
   }
@@ -69,12 +78,15 @@ class KernelsTest {
     for (double divisor = 1; divisor <= 1e18; divisor *= 10) {
       double[] values = new double[8000];
       double[] expected = new double[values.length];
+      long[] integers = new long[values.length];
       for (int index = 0; index < values.length; index++) {
-        double integer = (double) (random.nextLong() >> random.nextInt(13, 64));
-        values[index] = integer + Float64.INTEGER_SHIFTER;
-        expected[index] = integer / divisor;
+        integers[index] = random.nextLong() >> random.nextInt(13, 64);
+        expected[index] = (double) integers[index] / divisor;
       }
-      VectorDecoder.convertDecimals(values, values.length, 0, 0, new double[2], divisor, 0, 1);
+      PackedWriter writer = new PackedWriter(0);
+      writer.writeSignedBlock(integers, integers.length, 0, 52);
+      CodeBlock block = viewPaddedBlock(writer, integers.length);
+      VectorDecoder.decodeDecimals(block, 0, 0, divisor, 0, 1, values, values.length);
       assertThat(values).as("divisor %s", divisor).isEqualTo(expected);
     }
   }
@@ -155,6 +167,12 @@ class KernelsTest {
       assertThat(computeSigmoids(kernels, margins))
           .containsExactly(0, 0, Double.MIN_VALUE, 0.5, 0.5, 1, 1, 1);
     }
+  }
+
+  private static CodeBlock viewPaddedBlock(PackedWriter writer, int count) {
+    byte[] bytes = writer.toBuffer().array();
+    return new PackedReader(ByteBuffer.wrap(Arrays.copyOf(bytes, bytes.length + 128)))
+        .viewSignedBlock(count);
   }
 
   private static ValueRange measureValues(Kernels kernels, double[] rows) {

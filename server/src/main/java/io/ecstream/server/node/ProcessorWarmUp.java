@@ -6,6 +6,7 @@ import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.numeric.LittleEndian;
+import io.ecstream.core.numeric.VectorWarmUp;
 import io.ecstream.packing.FloatMatrix;
 import io.ecstream.server.payload.Rows;
 import io.ecstream.server.processor.ProcessorRole;
@@ -44,6 +45,7 @@ final class ProcessorWarmUp implements Network {
   }
 
   static void warmUpMessagePath(ClusterConfig config, NodeExecutors executors) {
+    VectorWarmUp.awaitCompilation();
     ProcessorWarmUp warmUp = new ProcessorWarmUp(executors);
     int featureCount = config.job().getFeatureCount();
     PackedRows rows = createRows(config.job());

@@ -3,13 +3,7 @@ package io.ecstream.server.processor;
 import static io.ecstream.server.runtime.Timeouts.PIECE_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.PROCESSOR_POLL_INTERVAL_NANOS;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
-import io.ecstream.core.coding.PieceProducts;
-import io.ecstream.core.model.Learner;
 import io.ecstream.core.numeric.LittleEndian;
-import io.ecstream.protocol.ByteStrings;
-import io.ecstream.server.payload.Rows;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.PeerMonitor;
 import io.ecstream.server.runtime.Role;
@@ -18,10 +12,8 @@ import io.ecstream.server.wire.ModelVersions;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.Piece;
 import io.ecstream.server.wire.PieceReplies;
-import io.ecstream.server.wire.PieceReply;
 import io.ecstream.server.wire.Pieces;
 import io.micrometer.core.instrument.Counter;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -70,7 +62,7 @@ public final class ProcessorRole implements Role {
   }
 
   private final Environment environment;
-  private final LearnerCache learners = new LearnerCache();
+  private final PieceMultiplier multiplier = new PieceMultiplier();
   private final LinkedHashMap<Long, WaitingDispatch> dispatches = new LinkedHashMap<>();
   private final RemovedMembers removedMembers = new RemovedMembers();
   private final Counter pieceCounter;
@@ -186,7 +178,7 @@ public final class ProcessorRole implements Role {
     for (Piece piece : pieces.getPiecesList()) {
       double[] coefficients = coefficientsByBatch.remove(piece.getBatch());
       if (coefficients != null) {
-        replies.addReplies(computeReply(piece, pieces.getRowParameters(), coefficients));
+        replies.addReplies(multiplier.computeReply(piece, pieces.getRowParameters(), coefficients));
       }
     }
     if (replies.getRepliesCount() > 0) {
@@ -196,26 +188,6 @@ public final class ProcessorRole implements Role {
       pieceCounter.increment(replies.getRepliesCount());
     }
     return replies.getRepliesCount();
-  }
-
-  private PieceReply computeReply(Piece piece, ByteString rowParameters, double[] coefficients) {
-    PieceReply.Builder reply = PieceReply.newBuilder().setBatch(piece.getBatch());
-    ByteBuffer products;
-    if (piece.hasParity()) {
-      products =
-          PieceProducts.computeParityProducts(
-              ByteStrings.viewArray(piece.getParity()), coefficients);
-    } else {
-      Learner learner = learners.getLearner(rowParameters);
-      Rows rows = Rows.unpackRows(piece.getRows(), learner.getFeatureCount());
-      products =
-          PieceProducts.computeDataProducts(rows.readStandardizedColumns(learner), coefficients);
-      if (!rows.labels().isEmpty()) {
-        reply.setGradient(
-            UnsafeByteOperations.unsafeWrap(rows.computeGradient(learner, coefficients).toBytes()));
-      }
-    }
-    return reply.setProducts(UnsafeByteOperations.unsafeWrap(products)).build();
   }
 
   private void evictDispatches() {

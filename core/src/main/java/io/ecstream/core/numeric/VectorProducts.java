@@ -1,0 +1,118 @@
+package io.ecstream.core.numeric;
+
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * The loops of {@link FixedPointProducts} on the Vector API. A lane is a row, whose sums stay in
+ * registers while the inner loop visits the columns. As in {@link VectorKernels}, no kernel
+ * branches on a value. A matrix has at least one row and one column.
+ */
+final class VectorProducts {
+  private static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;
+  private static final VectorSpecies<Long> LONGS = DOUBLES.withLanes(long.class);
+  private static final int LANE_COUNT = DOUBLES.length();
+
+  /** The sum of the biased exponents of two values, minus this, is that of their ulps' product. */
+  private static final int ULP_PRODUCT_BIAS = 2 * (Float64.EXPONENT_BIAS + Float64.FRACTION_BITS);
+
+  /** The bits of 1.0. Small integers are added to them, so that they order as float64 values. */
+  private static final long ONE_BITS = Double.doubleToRawLongBits(1);
+
+  private VectorProducts() {}
+
+  /**
+   * Sets the bounds of {@code terms}, whose padding is zero. The lowest bit comes from the
+   * exponents of the factors, because a product can underflow.
+   */
+  static void measureProducts(TermMatrix terms) {
+    double[][] columns = terms.columns;
+    double[] weights = terms.weights;
+    int columnCount = terms.columnCount;
+    int rowCount = terms.getRowCount();
+    DoubleVector maxSums = DoubleVector.zero(DOUBLES);
+    LongVector minExponents = LongVector.broadcast(LONGS, Integer.MAX_VALUE);
+    for (int row = 0; row < rowCount; row += LANE_COUNT) {
+      DoubleVector sums = DoubleVector.zero(DOUBLES);
+      for (int column = 0; column < columnCount; column++) {
+        double weight = weights[column];
+        DoubleVector values = DoubleVector.fromArray(DOUBLES, columns[column], row).abs();
+        sums = sums.add(values.mul(Math.abs(weight)));
+        // Float64.getExponentField of each lane, but 4095 for zero.
+        LongVector exponents =
+            values
+                .reinterpretAsLongs()
+                .sub(1)
+                .lanewise(VectorOperators.LSHR, Float64.FRACTION_BITS);
+        minExponents = minExponents.min(exponents.add(Float64.getExponentField(weight)));
+      }
+      maxSums = maxSums.max(sums);
+    }
+    terms.magnitudeSum = maxSums.reduceLanes(VectorOperators.MAX);
+    // The reduction is on doubles: that on longs needs AVX-512.
+    double minimum =
+        minExponents.add(ONE_BITS).reinterpretAsDoubles().reduceLanes(VectorOperators.MIN);
+    terms.lowestBitExponent =
+        (int) (Double.doubleToRawLongBits(minimum) - ONE_BITS) - ULP_PRODUCT_BIAS;
+  }
+
+  /**
+   * Sets {@code digits} to the sums of the four bins that start at {@code shifters}, with the
+   * carries propagated. Five additions are multiplications by 1 or -1, because some processors have
+   * separate units for the two operations.
+   */
+  static void sumProducts(TermMatrix terms, double[] shifters, long[][] digits) {
+    double[][] columns = terms.columns;
+    double[] weights = terms.weights;
+    int columnCount = terms.columnCount;
+    int rowCount = terms.getRowCount();
+    DoubleVector ones = DoubleVector.broadcast(DOUBLES, 1.0);
+    DoubleVector minusOnes = DoubleVector.broadcast(DOUBLES, -1.0);
+    for (int row = 0; row < rowCount; row += LANE_COUNT) {
+      DoubleVector bin0 = DoubleVector.broadcast(DOUBLES, shifters[0]);
+      DoubleVector bin1 = DoubleVector.broadcast(DOUBLES, shifters[1]);
+      DoubleVector bin2 = DoubleVector.broadcast(DOUBLES, shifters[2]);
+      DoubleVector bin3 = DoubleVector.broadcast(DOUBLES, shifters[3]);
+      for (int column = 0; column < columnCount; column++) {
+        double weight = weights[column];
+        DoubleVector values = DoubleVector.fromArray(DOUBLES, columns[column], row);
+        DoubleVector negated = values.mul(-weight);
+        DoubleVector error = values.fma(DoubleVector.broadcast(DOUBLES, weight), negated);
+        DoubleVector sum3 = bin3.sub(negated);
+        negated = sum3.sub(bin3).fma(ones, negated);
+        DoubleVector partial2 = bin2.sub(negated);
+        negated = partial2.sub(bin2).fma(ones, negated);
+        bin2 = partial2.add(error);
+        error = bin2.sub(partial2).fma(minusOnes, error);
+        DoubleVector partial1 = bin1.sub(negated);
+        negated = partial1.sub(bin1).fma(ones, negated);
+        bin1 = partial1.add(error);
+        error = bin1.sub(partial1).fma(minusOnes, error);
+        bin0 = bin0.add(negated.fma(minusOnes, error));
+        bin3 = sum3;
+      }
+      // Adding a bin's value to the next one leaves the remainder that is below that one's unit.
+      DoubleVector carried1 = bin1.add(bin0.sub(shifters[0]));
+      bin0 = bin0.sub(carried1.sub(bin1));
+      DoubleVector carried2 = bin2.add(carried1.sub(shifters[1]));
+      bin1 = carried1.sub(carried2.sub(bin2));
+      DoubleVector carried3 = bin3.add(carried2.sub(shifters[2]));
+      bin2 = carried2.sub(carried3.sub(bin3));
+      bin0.reinterpretAsLongs()
+          .sub(Double.doubleToRawLongBits(shifters[0]))
+          .intoArray(digits[0], row);
+      bin1.reinterpretAsLongs()
+          .sub(Double.doubleToRawLongBits(shifters[1]))
+          .intoArray(digits[1], row);
+      bin2.reinterpretAsLongs()
+          .sub(Double.doubleToRawLongBits(shifters[2]))
+          .intoArray(digits[2], row);
+      carried3
+          .reinterpretAsLongs()
+          .sub(Double.doubleToRawLongBits(shifters[3]))
+          .intoArray(digits[3], row);
+    }
+  }
+}
