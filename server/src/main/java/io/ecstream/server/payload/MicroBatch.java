@@ -1,11 +1,11 @@
 package io.ecstream.server.payload;
 
 import io.ecstream.packing.FloatMatrix;
+import io.ecstream.protocol.ByteStrings;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.EventPacker;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.PackedEvents;
-import io.ecstream.server.wire.PackedRows;
 import java.nio.ByteBuffer;
 
 /**
@@ -15,16 +15,12 @@ import java.nio.ByteBuffer;
  */
 public record MicroBatch(PackedEvents resultColumns, Rows rows) {
   static MicroBatch fromPacked(PackedEvents events, int featureCount) {
-    PackedRows rows =
-        PackedRows.newBuilder()
-            .setRowCount(events.getEventCount())
-            .setFeatures(events.getFeatures())
-            .setLabels(events.getLabels())
-            .setSampleWeights(events.getSampleWeights())
-            .build();
+    FloatMatrix features =
+        new FloatMatrix(
+            ByteStrings.viewArray(events.getFeatures()), events.getEventCount(), featureCount);
     return new MicroBatch(
         events.toBuilder().clearFeatures().clearSampleWeights().build(),
-        Rows.unpackRows(rows, featureCount));
+        new Rows(features, false, events.getLabels(), events.getSampleWeights()));
   }
 
   static MicroBatch fromStandardizedColumns(EventColumns events) {

@@ -33,11 +33,22 @@ public final class PayloadFormat {
   /** The events of one request, with the feature columns of the job of {@code jobEpoch}. */
   public record Segment(PackedEvents events, long jobEpoch) {}
 
+  /** Returns a concatenation that shares the segments' features, which are most of its bytes. */
   public static ByteString writePayload(List<Segment> segments) {
-    Payload.Builder payload = Payload.newBuilder().setFormatVersion(VERSION);
-    segments.forEach(
-        segment -> payload.addJobEpochs(segment.jobEpoch()).addSegments(segment.events()));
-    return payload.build().toByteString();
+    Payload.Builder header = Payload.newBuilder().setFormatVersion(VERSION);
+    segments.forEach(segment -> header.addJobEpochs(segment.jobEpoch()));
+    List<ByteString> parts = new ArrayList<>(List.of(header.build().toByteString()));
+    for (Segment segment : segments) {
+      PackedEvents events = segment.events();
+      ByteString features = events.getFeatures();
+      parts.add(BulkFields.writeHeader(Payload.SEGMENTS_FIELD_NUMBER, events.getSerializedSize()));
+      parts.add(events.toBuilder().clearFeatures().build().toByteString());
+      if (!features.isEmpty()) {
+        parts.add(BulkFields.writeHeader(PackedEvents.FEATURES_FIELD_NUMBER, features.size()));
+        parts.add(features);
+      }
+    }
+    return ByteString.copyFrom(parts);
   }
 
   /**
@@ -47,7 +58,9 @@ public final class PayloadFormat {
    */
   public static List<MicroBatch> readMicroBatches(
       List<OrderedBatch> entries, ByteString payloadBytes, LongFunction<FeatureMapping> mappings) {
-    Payload payload = Protobufs.parseMessage(Payload.parser(), payloadBytes);
+    Payload.Builder payload = Payload.newBuilder();
+    List<ByteString> segments =
+        BulkFields.extractValues(payloadBytes, Payload.SEGMENTS_FIELD_NUMBER, payload);
     if (payload.getFormatVersion() == 0) {
       EventColumns events = Protobufs.parseMessage(EventColumns.parser(), payloadBytes);
       return entries.stream()
@@ -61,14 +74,21 @@ public final class PayloadFormat {
     }
     NavigableMap<Integer, Segment> segmentsByFirstRow = new TreeMap<>();
     int firstRow = 0;
-    for (int index = 0; index < payload.getSegmentsCount(); index++) {
-      PackedEvents events = payload.getSegments(index);
+    for (int index = 0; index < segments.size(); index++) {
+      PackedEvents events = parseSegment(segments.get(index));
       segmentsByFirstRow.put(firstRow, new Segment(events, payload.getJobEpochs(index)));
       firstRow += events.getEventCount();
     }
     return entries.stream()
         .map(entry -> joinSegments(selectAcceptedSegments(entry, segmentsByFirstRow), mappings))
         .toList();
+  }
+
+  private static PackedEvents parseSegment(ByteString bytes) {
+    PackedEvents.Builder events = PackedEvents.newBuilder();
+    BulkFields.extractValues(bytes, PackedEvents.FEATURES_FIELD_NUMBER, events)
+        .forEach(events::setFeatures);
+    return events.build();
   }
 
   /** A request is accepted whole, so each row range consists of whole segments. */

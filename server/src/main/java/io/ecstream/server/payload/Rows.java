@@ -6,19 +6,18 @@ import io.ecstream.core.model.Gradient;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
 import io.ecstream.core.numeric.StandardizedColumns;
+import io.ecstream.packing.ColumnReader;
 import io.ecstream.packing.FloatMatrix;
 import io.ecstream.protocol.ByteStrings;
-import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.EventPacker;
 import io.ecstream.server.wire.PackedRows;
 import java.nio.ByteBuffer;
-import java.nio.DoubleBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /**
- * The numeric columns of some events, as little-endian float64 values.
+ * The numeric columns of some events, each packed or as little-endian float64 values.
  *
  * @param isStandardized true after {@link #standardizeRows}, and for version 1 of the {@link
  *     PayloadFormat}
@@ -37,16 +36,23 @@ public record Rows(
   }
 
   public static Rows unpackRows(PackedRows packed, int featureCount) {
-    int rowCount = packed.getRowCount();
+    ByteBuffer features = ByteStrings.viewArray(packed.getFeatures());
     return new Rows(
-        new FloatMatrix(ByteStrings.viewArray(packed.getFeatures()), rowCount, featureCount),
-        packed.getIsStandardized(),
-        EventPacker.unpackOptionalColumn(packed.getLabels(), rowCount),
-        EventPacker.unpackOptionalColumn(packed.getSampleWeights(), rowCount));
+            new FloatMatrix(features, packed.getRowCount(), featureCount),
+            packed.getIsStandardized(),
+            packed.getLabels(),
+            packed.getSampleWeights())
+        .unpackLabels();
   }
 
   public PackedRows packRows() {
-    return packPart(features.packColumns().viewBytes(), 0, features.getRowCount());
+    return createMessage(
+        features.getRowCount(), features.packColumns().viewBytes(), labels, sampleWeights);
+  }
+
+  /** Returns these rows with plain labels and sample weights. */
+  public Rows unpackLabels() {
+    return new Rows(features, isStandardized, unpackColumn(labels), unpackColumn(sampleWeights));
   }
 
   /** Returns the features as the model of {@code learner} sees them. */
@@ -59,17 +65,18 @@ public record Rows(
   /** Returns the rows as {@link #computeGradient} reads them fastest: packed, or standardized. */
   public Rows standardizeRows(Learner learner) {
     if (isStandardized || !features.isPlain()) {
-      return this;
+      return unpackLabels();
     }
     ByteBuffer values = ByteBuffer.allocate(features.viewBytes().remaining());
     learner.standardizeRows(values.put(features.viewBytes()).flip());
-    return new Rows(viewMatrix(values, features.getRowCount()), true, labels, sampleWeights);
+    return new Rows(viewMatrix(values, features.getRowCount()), true, labels, sampleWeights)
+        .unpackLabels();
   }
 
   /** Returns the gradient of the labelled rows. */
   public Gradient computeGradient(Learner learner, double[] coefficients) {
-    ByteBuffer labelValues = labels.asReadOnlyByteBuffer();
-    ByteBuffer weightValues = sampleWeights.asReadOnlyByteBuffer();
+    ByteBuffer labelValues = unpackColumn(labels).asReadOnlyByteBuffer();
+    ByteBuffer weightValues = unpackColumn(sampleWeights).asReadOnlyByteBuffer();
     return features.isPlain()
         ? learner.computeGradient(
             coefficients, standardizeRows(learner).features.viewBytes(), labelValues, weightValues)
@@ -88,61 +95,83 @@ public record Rows(
 
   /** Returns the rows from {@code firstRows[i]} up to {@code firstRows[i + 1]}, for each i. */
   public List<PackedRows> splitRows(int[] firstRows) {
-    List<PackedRows> parts = new ArrayList<>();
+    Rows plain = unpackLabels();
+    List<PackedRows> parts = new ArrayList<>(firstRows.length - 1);
     for (ByteBuffer part : features.packColumns().splitRows(firstRows)) {
-      parts.add(packPart(part, firstRows[parts.size()], firstRows[parts.size() + 1]));
+      int firstRow = firstRows[parts.size()];
+      int endRow = firstRows[parts.size() + 1];
+      parts.add(
+          createMessage(
+              endRow - firstRow,
+              part,
+              sliceColumn(plain.labels, firstRow, endRow),
+              sliceColumn(plain.sampleWeights, firstRow, endRow)));
     }
     return parts;
   }
 
   public Rows selectLabelledRows() {
-    DoubleBuffer values = Columns.viewColumn(labels).asDoubleBuffer();
-    int[] indexes = new int[features.getRowCount()];
+    int rowCount = features.getRowCount();
+    double[] values = new double[rowCount + ColumnReader.PADDING];
+    viewColumn(labels).readColumns().readColumn(values);
+    int[] indexes = new int[rowCount];
     int count = 0;
-    for (int row = 0; row < indexes.length; row++) {
-      if (!Double.isNaN(values.get(row))) {
-        indexes[count++] = row;
-      }
+    for (int row = 0; row < rowCount; row++) {
+      indexes[count] = row;
+      count += Double.isNaN(values[row]) ? 0 : 1;
+    }
+    if (count == rowCount) {
+      return this;
     }
     int[] rows = Arrays.copyOf(indexes, count);
-    return rows.length == features.getRowCount()
-        ? this
-        : new Rows(
-            viewMatrix(features.selectRows(rows), rows.length),
-            isStandardized,
-            selectFromColumn(labels, rows),
-            selectFromColumn(sampleWeights, rows));
+    return new Rows(
+        viewMatrix(features.selectRows(rows), count),
+        isStandardized,
+        selectFromColumn(labels, rows),
+        selectFromColumn(sampleWeights, rows));
   }
 
   private FloatMatrix viewMatrix(ByteBuffer bytes, int rowCount) {
     return new FloatMatrix(bytes, rowCount, features.getColumnCount());
   }
 
-  /** {@code partFeatures} is the packed or plain matrix of just these rows. */
-  private PackedRows packPart(ByteBuffer partFeatures, int firstRow, int endRow) {
-    int rowCount = endRow - firstRow;
-
+  private PackedRows createMessage(
+      int rowCount, ByteBuffer partFeatures, ByteString partLabels, ByteString partWeights) {
     return PackedRows.newBuilder()
         .setRowCount(rowCount)
         .setFeatures(UnsafeByteOperations.unsafeWrap(partFeatures))
         .setIsStandardized(isStandardized)
-        .setLabels(EventPacker.packMatrix(sliceColumn(labels, firstRow, endRow), rowCount))
-        .setSampleWeights(
-            EventPacker.packMatrix(sliceColumn(sampleWeights, firstRow, endRow), rowCount))
+        .setLabels(packColumn(partLabels, rowCount))
+        .setSampleWeights(packColumn(partWeights, rowCount))
         .build();
   }
 
-  private static ByteString sliceColumn(ByteString column, int firstRow, int endRow) {
-    return column.isEmpty()
-        ? column
-        : column.substring(firstRow * Double.BYTES, endRow * Double.BYTES);
+  private static ByteString packColumn(ByteString column, int rowCount) {
+    return isPlain(column, rowCount) ? EventPacker.packMatrix(column, rowCount) : column;
   }
 
-  private static ByteString selectFromColumn(ByteString column, int[] rows) {
-    ByteBuffer selected = ByteBuffer.allocate(column.isEmpty() ? 0 : rows.length * Double.BYTES);
-    for (int row : rows) {
-      sliceColumn(column, row, row + 1).copyTo(selected);
-    }
-    return UnsafeByteOperations.unsafeWrap(selected.array());
+  private ByteString unpackColumn(ByteString column) {
+    int rowCount = features.getRowCount();
+    return isPlain(column, rowCount) ? column : EventPacker.unpackOptionalColumn(column, rowCount);
+  }
+
+  private static boolean isPlain(ByteString column, int rowCount) {
+    return column.size() == rowCount * Double.BYTES;
+  }
+
+  private static ByteString sliceColumn(ByteString plainColumn, int firstRow, int endRow) {
+    return plainColumn.isEmpty()
+        ? plainColumn
+        : plainColumn.substring(firstRow * Double.BYTES, endRow * Double.BYTES);
+  }
+
+  private ByteString selectFromColumn(ByteString column, int[] rows) {
+    return column.isEmpty()
+        ? column
+        : UnsafeByteOperations.unsafeWrap(viewColumn(column).selectRows(rows));
+  }
+
+  private FloatMatrix viewColumn(ByteString column) {
+    return new FloatMatrix(ByteStrings.viewArray(column), features.getRowCount(), 1);
   }
 }

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.ecstream.core.model.FeatureMapping;
 import io.ecstream.core.numeric.LittleEndian;
+import io.ecstream.protocol.ByteStrings;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.EventPacker;
 import io.ecstream.protocol.EventView;
 import io.ecstream.protocol.v1.EventColumns;
+import io.ecstream.protocol.v1.PackedEvents;
 import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.Payload;
@@ -85,6 +87,32 @@ class PayloadFormatTest {
   }
 
   @Test
+  void writesTheBytesOfThePayloadMessageAndSharesTheFeatures() {
+    PackedEvents first = EventPacker.packEvents(createEvents(0, 500));
+    PackedEvents second = EventPacker.packEvents(createEvents(500, 501));
+
+    ByteString payload =
+        PayloadFormat.writePayload(
+            List.of(new PayloadFormat.Segment(first, 0), new PayloadFormat.Segment(second, 300)));
+
+    Payload.Builder expected = Payload.newBuilder().setFormatVersion(2);
+    expected.addSegments(first).addJobEpochs(0).addSegments(second).addJobEpochs(300);
+    assertThat(payload).isEqualTo(expected.build().toByteString());
+    assertThat(readBatch(acceptRows(0, 500), payload).rows().features().viewBytes().array())
+        .isSameAs(ByteStrings.viewArray(first.getFeatures()).array());
+  }
+
+  @Test
+  void readsAPayloadWhereverItsPartsEnd() {
+    ByteString payload = ByteString.copyFrom(writeSegment(createEvents(0, 99)).toByteArray());
+
+    for (int offset = 0; offset <= payload.size(); offset++) {
+      ByteString parts = payload.substring(0, offset).concat(payload.substring(offset));
+      assertRows(readBatch(ALL_ROWS, parts), IntStream.range(0, 99).toArray());
+    }
+  }
+
+  @Test
   void readsVersion1AsStandardized() {
     MicroBatch batch = readBatch(acceptTwoRowsFrom(1, 9), createEvents(0, 20).toByteString());
 
@@ -104,7 +132,7 @@ class PayloadFormatTest {
   private static void assertRows(MicroBatch batch, int... expectedIds) {
     assertThat(ByteString.copyFrom(batch.rows().features().unpackRows()))
         .isEqualTo(encodeDoubles(IntStream.of(expectedIds).mapToDouble(id -> id / 10.0).toArray()));
-    assertThat(batch.rows().labels())
+    assertThat(batch.rows().unpackLabels().labels())
         .isEqualTo(encodeDoubles(IntStream.of(expectedIds).mapToDouble(id -> id % 2).toArray()));
     EventView results = viewResults(batch);
     for (int row = 0; row < expectedIds.length; row++) {
