@@ -118,7 +118,11 @@ final class FloatColumnEncoder {
     int startRow = 0;
     while (startRow < rowCount) {
       int endRow = startRow == 0 ? Math.min(rowCount, PROBE_ROW_COUNT) : rowCount;
-      convertDecimals(values, startRow, endRow, getPowerOfTen(digitCount), shiftedValues, errors);
+      if (digitCount == 0) {
+        convertIntegers(values, startRow, endRow, shiftedValues, errors);
+      } else {
+        convertDecimals(values, startRow, endRow, getPowerOfTen(digitCount), shiftedValues, errors);
+      }
       int inexactCount = findInexactRows(startRow, endRow);
       for (int index = 0; index < inexactCount; index++) {
         int row = inexactRows[index];
@@ -162,6 +166,16 @@ final class FloatColumnEncoder {
       double value = values[row];
       shiftedValues[row] = value * power + SHIFTER;
       errors[row] = computeError(value, power);
+    }
+  }
+
+  /** Does {@link #convertDecimals} for the power 1, without the division. */
+  private static void convertIntegers(
+      double[] values, int startRow, int endRow, double[] shiftedValues, double[] errors) {
+    for (int row = startRow; row < endRow; row++) {
+      double value = values[row];
+      shiftedValues[row] = value + SHIFTER;
+      errors[row] = computeError(value, 1);
     }
   }
 
@@ -219,7 +233,7 @@ final class FloatColumnEncoder {
     writer.writeByte(transform);
     table.writeTable(writer, integers, base);
     writer.writeSignedVarint(integerCount == 0 ? 0 : base + offset);
-    writer.writeCodes(integers, rowCount, base, 0, integerCount + table.getSize() - 1);
+    writer.writeCodes(integers, rowCount, base, integerCount + table.getSize() - 1);
   }
 
   /** Returns the fewest digits above {@code digitCount} that express a value, else digitCount. */

@@ -21,7 +21,7 @@ public final class PackedWriter {
   /** A code of up to this many bits lies within the 8 bytes that start at its first bit. */
   static final int MAX_UNALIGNED_WIDTH = 57;
 
-  /** This many codes of up to {@link #MAX_GROUPED_WIDTH} bits take one load or store. */
+  /** This many codes of up to {@link #MAX_GROUPED_WIDTH} bits take one load. */
   static final int GROUP_SIZE = 4;
 
   static final int MAX_GROUPED_WIDTH = MAX_UNALIGNED_WIDTH / GROUP_SIZE;
@@ -90,47 +90,30 @@ public final class PackedWriter {
   public void writeBlock(long[] values, int count) {
     IntegerRange range = IntegerRange.measureValues(values, count, -1);
     writeSignedVarint(range.min());
-    writeCodes(values, count, range.min(), 0, range.max() - range.min());
+    writeCodes(values, count, range.min(), range.max() - range.min());
   }
 
   /**
    * Writes the first {@code count} of {@code values} as a signed block. Without its lowest {@code
    * shift} bits, which are zero, each is a signed integer of {@code width} bits, at most 57.
+   * Shifts those bits out of {@code values}.
    */
   public void writeSignedBlock(long[] values, int count, int shift, int width) {
-    writeCodes(values, count, -(1L << width >> 1) << shift, shift, (1L << width) - 1);
+    for (int index = 0; shift != 0 && index < count; index++) {
+      values[index] >>= shift;
+    }
+    writeCodes(values, count, -(1L << width >> 1), (1L << width) - 1);
   }
 
   /**
-   * Writes the part of an integer block after its base: the codes {@code (value - base) >>> shift},
+   * Writes the part of an integer block after its base: the codes {@code value - base},
    * of which none exceeds the unsigned {@code maxCode}.
    */
-  void writeCodes(long[] values, int count, long base, int shift, long maxCode) {
+  void writeCodes(long[] values, int count, long base, long maxCode) {
     int bitCount = Long.SIZE - Long.numberOfLeadingZeros(maxCode);
     int width = bitCount > MAX_UNALIGNED_WIDTH ? Long.SIZE : bitCount;
-    long bitOffset = (long) appendCodeSpace(count, width, Long.BYTES) * Byte.SIZE;
-    byte[] target = bytes;
-    long carry = 0;
-    int groupedCount = width <= MAX_GROUPED_WIDTH ? count & -GROUP_SIZE : 0;
-    for (int index = 0; index < groupedCount; index += GROUP_SIZE) {
-      long lowPair = joinPair(values, index, base, shift, width);
-      long highPair = joinPair(values, index + 2, base, shift, width);
-      carry =
-          writeBits(
-              target, bitOffset, carry, lowPair | (highPair << (2 * width)), GROUP_SIZE * width);
-      bitOffset += (long) GROUP_SIZE * width;
-    }
-    int pairedEnd = width <= 2 * MAX_GROUPED_WIDTH ? count & -2 : 0;
-    for (int index = groupedCount; index < pairedEnd; index += 2) {
-      carry =
-          writeBits(
-              target, bitOffset, carry, joinPair(values, index, base, shift, width), 2 * width);
-      bitOffset += 2L * width;
-    }
-    for (int index = pairedEnd; index < count; index++) {
-      carry = writeBits(target, bitOffset, carry, (values[index] - base) >>> shift, width);
-      bitOffset += width;
-    }
+    int offset = appendCodeSpace(count, width, CodePacker.SPARE_BYTES);
+    CodePacker.packCodes(values, count, base, width, bytes, offset);
   }
 
   /**
@@ -148,10 +131,6 @@ public final class PackedWriter {
   /** Returns the array that holds the bytes until the next write. */
   public byte[] getArray() {
     return bytes;
-  }
-
-  private static long joinPair(long[] values, int index, long base, int shift, int width) {
-    return ((values[index] - base) >>> shift) | ((values[index + 1] - base) >>> shift << width);
   }
 
   /**
@@ -172,17 +151,6 @@ public final class PackedWriter {
     }
     target[targetOffset + (int) (bitCount >>> 3)] &= (byte) ((1 << (bitCount & 7)) - 1);
     size += byteCount;
-  }
-
-  /** {@code carry} holds the bits of the incomplete byte before this call; the result, after it. */
-  private static long writeBits(
-      byte[] target, long bitOffset, long carry, long bits, int bitCount) {
-    int carryBitCount = (int) bitOffset & 7;
-    long word = carry | (bits << carryBitCount);
-    LONGS.set(target, (int) (bitOffset >>> 3), word);
-    // Two shifts, because a single shift by 64 would leave the word unchanged.
-    int halfShift = ((carryBitCount + bitCount) & -Byte.SIZE) >> 1;
-    return word >>> halfShift >>> halfShift;
   }
 
   static long countCodeBytes(int count, int width) {
