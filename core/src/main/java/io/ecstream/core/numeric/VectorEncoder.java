@@ -52,9 +52,9 @@ final class VectorEncoder {
     LongVector transitions = LongVector.zero(LONGS);
     for (int index = 0; index < length; index += LANE_COUNT) {
       LongVector digit = LongVector.fromArray(LONGS, digits, index);
-      transitions = transitions.or(digit.lanewise(VectorOperators.XOR, digit.add(digit)));
+      transitions = digit.lanewise(VectorOperators.XOR, digit.add(digit)).or(transitions);
     }
-    return transitions.reduceLanes(VectorOperators.OR);
+    return LongVector.zero(LONGS).or(transitions).reduceLanes(VectorOperators.OR);
   }
 
   static void writeSignedBlock(

@@ -9,6 +9,9 @@ import jdk.incubator.vector.VectorSpecies;
  * The loops of {@link FixedPointProducts} on the Vector API. A lane is a row, whose sums stay in
  * registers while the inner loop visits the columns. As in {@link VectorKernels}, no kernel
  * branches on a value. A matrix has at least one row and one column.
+ *
+ * <p>A vector that a loop carries is always an argument, never a receiver. C2 learns its class only
+ * from type profiles inside the JDK, and allocates each result if those are not collected yet.
  */
 final class VectorProducts {
   private static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;
@@ -39,21 +42,21 @@ final class VectorProducts {
       for (int column = 0; column < columnCount; column++) {
         double weight = weights[column];
         DoubleVector values = DoubleVector.fromArray(DOUBLES, columns[column], row).abs();
-        sums = sums.add(values.mul(Math.abs(weight)));
+        sums = values.mul(Math.abs(weight)).add(sums);
         // Float64.getExponentField of each lane, but 4095 for zero.
         LongVector exponents =
             values
                 .reinterpretAsLongs()
                 .sub(1)
                 .lanewise(VectorOperators.LSHR, Float64.FRACTION_BITS);
-        minExponents = minExponents.min(exponents.add(Float64.getExponentField(weight)));
+        minExponents = exponents.add(Float64.getExponentField(weight)).min(minExponents);
       }
-      maxSums = maxSums.max(sums);
+      maxSums = DoubleVector.zero(DOUBLES).add(sums).max(maxSums);
     }
-    terms.magnitudeSum = maxSums.reduceLanes(VectorOperators.MAX);
+    terms.magnitudeSum = DoubleVector.zero(DOUBLES).add(maxSums).reduceLanes(VectorOperators.MAX);
     // The reduction is on doubles: that on longs needs AVX-512.
     double minimum =
-        minExponents.add(ONE_BITS).reinterpretAsDoubles().reduceLanes(VectorOperators.MIN);
+        LongVector.broadcast(LONGS, ONE_BITS).add(minExponents).reinterpretAsDoubles().reduceLanes(VectorOperators.MIN);
     terms.lowestBitExponent =
         (int) (Double.doubleToRawLongBits(minimum) - ONE_BITS) - ULP_PRODUCT_BIAS;
   }
@@ -78,35 +81,40 @@ final class VectorProducts {
       for (int column = 0; column < columnCount; column++) {
         double weight = weights[column];
         DoubleVector values = DoubleVector.fromArray(DOUBLES, columns[column], row);
-        DoubleVector negated = values.mul(-weight);
-        DoubleVector error = values.fma(DoubleVector.broadcast(DOUBLES, weight), negated);
-        DoubleVector sum3 = bin3.sub(negated);
-        negated = sum3.sub(bin3).fma(ones, negated);
-        DoubleVector partial2 = bin2.sub(negated);
-        negated = partial2.sub(bin2).fma(ones, negated);
-        bin2 = partial2.add(error);
-        error = bin2.sub(partial2).fma(minusOnes, error);
-        DoubleVector partial1 = bin1.sub(negated);
-        negated = partial1.sub(bin1).fma(ones, negated);
-        bin1 = partial1.add(error);
-        error = bin1.sub(partial1).fma(minusOnes, error);
-        bin0 = bin0.add(negated.fma(minusOnes, error));
+        DoubleVector product = values.mul(weight);
+        DoubleVector excess = values.fma(DoubleVector.broadcast(DOUBLES, -weight), product);
+        DoubleVector sum3 = product.add(bin3);
+        product = sum3.sub(bin3).fma(minusOnes, product);
+        DoubleVector partial2 = product.add(bin2);
+        product = partial2.sub(bin2).fma(minusOnes, product);
+        bin2 = partial2.sub(excess);
+        excess = bin2.sub(partial2).fma(ones, excess);
+        DoubleVector partial1 = product.add(bin1);
+        product = partial1.sub(bin1).fma(minusOnes, product);
+        bin1 = partial1.sub(excess);
+        excess = bin1.sub(partial1).fma(ones, excess);
+        bin0 = excess.fma(minusOnes, product).add(bin0);
         bin3 = sum3;
       }
-      // Adding a bin's value to the next one leaves the remainder that is below that one's unit.
-      DoubleVector carried1 = bin1.add(bin0.sub(shifters[0]));
-      bin0 = bin0.sub(carried1.sub(bin1));
-      DoubleVector carried2 = bin2.add(carried1.sub(shifters[1]));
-      bin1 = carried1.sub(carried2.sub(bin2));
-      DoubleVector carried3 = bin3.add(carried2.sub(shifters[2]));
-      bin2 = carried2.sub(carried3.sub(bin3));
-      bin0.reinterpretAsLongs()
+      // Adding a bin's value to the next bin leaves the remainder that is below that one's unit.
+      DoubleVector value0 = DoubleVector.broadcast(DOUBLES, -shifters[0]).add(bin0);
+      DoubleVector carried1 = value0.add(bin1);
+      DoubleVector carried2 = carried1.sub(shifters[1]).add(bin2);
+      DoubleVector carried3 = carried2.sub(shifters[2]).add(bin3);
+      value0
+          .sub(carried1.sub(bin1))
+          .add(shifters[0])
+          .reinterpretAsLongs()
           .sub(Double.doubleToRawLongBits(shifters[0]))
           .intoArray(digits[0], row);
-      bin1.reinterpretAsLongs()
+      carried1
+          .sub(carried2.sub(bin2))
+          .reinterpretAsLongs()
           .sub(Double.doubleToRawLongBits(shifters[1]))
           .intoArray(digits[1], row);
-      bin2.reinterpretAsLongs()
+      carried2
+          .sub(carried3.sub(bin3))
+          .reinterpretAsLongs()
           .sub(Double.doubleToRawLongBits(shifters[2]))
           .intoArray(digits[2], row);
       carried3

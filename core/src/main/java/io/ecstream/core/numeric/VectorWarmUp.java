@@ -19,8 +19,8 @@ import java.util.function.IntFunction;
  * iteration count, holds however long the compiler waits for a core.
  */
 public final class VectorWarmUp {
-  /** Passes after which each kernel has reached the compile threshold. */
-  private static final int PROFILING_PASS_COUNT = 1000;
+  /** Passes after which each kernel has reached the compile threshold that nodes set. */
+  private static final int PROFILING_PASS_COUNT = 150;
 
   private static final int MAX_PASS_COUNT = 10_000;
   private static final long POLL_INTERVAL_NANOS = 1_000_000;
@@ -31,7 +31,7 @@ public final class VectorWarmUp {
 
   private VectorWarmUp() {}
 
-  /** Waits once for each JVM, and gives up after 9,000 polls on a kernel that keeps allocating. */
+  /** Waits once for each JVM, and gives up after 10,000 passes on a kernel that keeps allocating. */
   public static synchronized void awaitCompilation() {
     if (hasRun || !KernelSelection.HAS_VECTORS) {
       return;

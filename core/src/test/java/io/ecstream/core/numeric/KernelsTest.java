@@ -55,7 +55,7 @@ class KernelsTest {
         Arrays.setAll(values, index -> values[index] << shift);
         PackedWriter scalarWriter = new PackedWriter(0);
         PackedWriter vectorWriter = new PackedWriter(0);
-        scalarWriter.writeSignedBlock(values, count, shift, width);
+        scalarWriter.writeSignedBlock(values.clone(), count, shift, width);
         VectorEncoder.writeSignedBlock(values, count, shift, width, vectorWriter);
         assertThat(vectorWriter.toBuffer()).isEqualTo(scalarWriter.toBuffer());
         double[] actual = new double[values.length];
