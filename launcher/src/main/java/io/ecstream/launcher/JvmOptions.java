@@ -44,6 +44,14 @@ final class JvmOptions {
           "-XX:+UseTransparentHugePages",
           "-Xlog:pagesize=off");
 
+  /** For the roles that compute on rows. */
+  private static final List<String> VECTOR_OPTIONS =
+      List.of(
+          "--add-modules=jdk.incubator.vector",
+          // The start waits for the compilation of these kernels.
+          "-XX:CompileCommand=quiet",
+          "-XX:CompileCommand=CompileThresholdScaling,io.ecstream.core.numeric.Vector*::*,0.1");
+
   /** For a host with more processors than cores (journal/throughput.md). */
   private static final List<String> SHARED_CORE_OPTIONS =
       List.of(
@@ -88,6 +96,9 @@ final class JvmOptions {
     if (node.role() != NodeRole.PROCESSOR) {
       options.addAll(LOW_LATENCY_OPTIONS);
       options.addAll(createThreadPoolOptions(limits.coreCount(), budget.countDataNodes()));
+    }
+    if (node.role() != NodeRole.CONTROLLER) {
+      options.addAll(VECTOR_OPTIONS);
     }
     options.addAll(
         switch (node.role()) {
@@ -143,14 +154,8 @@ final class JvmOptions {
 
   private static List<String> createDataNodeOptions(long heapMib) {
     return List.of(
-        "--add-modules=jdk.incubator.vector",
-        // The start waits for the compilation of these kernels.
-        "-XX:CompileCommand=quiet",
-        "-XX:CompileCommand=CompileThresholdScaling,io.ecstream.core.numeric.Vector*::*,0.1",
         // HeapWarmUp expands the heap.
-        "-Xms128m",
-        "-XX:-ZUncommit",
-        "-Xmx" + heapMib + "m");
+        "-Xms128m", "-XX:-ZUncommit", "-Xmx" + heapMib + "m");
   }
 
   private static List<String> createProcessorOptions(
@@ -168,6 +173,8 @@ final class JvmOptions {
         "-Xmx" + computeProcessorHeapMib(config) + "m",
         "-XX:ActiveProcessorCount=" + coreCount,
         "-XX:CICompilerCount=2",
+        // See core.numeric.KernelSelection.
+        "-Decstream.vectors.products_only=true",
         // Compiles each loop once, and not again in each caller (journal/unpacking.md).
         "-XX:FreqInlineSize=50",
         // At 100 messages a second, their code would be profiled for 50 s, at twice the cost.

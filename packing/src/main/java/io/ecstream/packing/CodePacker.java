@@ -96,6 +96,8 @@ final class CodePacker {
       byte[] target, int offset, int bitOffset, long previousBits, long bits, int bitCount) {
     int shift = bitOffset & 7;
     LONGS.set(
-        target, offset + (bitOffset >>> 3), (bits << shift) | (previousBits >>> (bitCount - shift)));
+        target,
+        offset + (bitOffset >>> 3),
+        (bits << shift) | (previousBits >>> (bitCount - shift)));
   }
 }

@@ -95,8 +95,8 @@ public final class PackedWriter {
 
   /**
    * Writes the first {@code count} of {@code values} as a signed block. Without its lowest {@code
-   * shift} bits, which are zero, each is a signed integer of {@code width} bits, at most 57.
-   * Shifts those bits out of {@code values}.
+   * shift} bits, which are zero, each is a signed integer of {@code width} bits, at most 57. Shifts
+   * those bits out of {@code values}.
    */
   public void writeSignedBlock(long[] values, int count, int shift, int width) {
     for (int index = 0; shift != 0 && index < count; index++) {
@@ -106,8 +106,8 @@ public final class PackedWriter {
   }
 
   /**
-   * Writes the part of an integer block after its base: the codes {@code value - base},
-   * of which none exceeds the unsigned {@code maxCode}.
+   * Writes the part of an integer block after its base: the codes {@code value - base}, of which
+   * none exceeds the unsigned {@code maxCode}.
    */
   void writeCodes(long[] values, int count, long base, long maxCode) {
     int bitCount = Long.SIZE - Long.numberOfLeadingZeros(maxCode);

@@ -108,7 +108,7 @@ class CodecTest {
                 .map(bits -> base + ((bits >> random.nextInt(Long.SIZE)) & maxCode))
                 .toArray();
         writer.writeSignedVarint(base);
-        writer.writeCodes(integers, integers.length, base, 0, maxCode);
+        writer.writeCodes(integers, integers.length, base, maxCode);
       }
       verifyOperations(writer.toBuffer(), 40, 2);
     }

@@ -56,7 +56,10 @@ final class VectorProducts {
     terms.magnitudeSum = DoubleVector.zero(DOUBLES).add(maxSums).reduceLanes(VectorOperators.MAX);
     // The reduction is on doubles: that on longs needs AVX-512.
     double minimum =
-        LongVector.broadcast(LONGS, ONE_BITS).add(minExponents).reinterpretAsDoubles().reduceLanes(VectorOperators.MIN);
+        LongVector.broadcast(LONGS, ONE_BITS)
+            .add(minExponents)
+            .reinterpretAsDoubles()
+            .reduceLanes(VectorOperators.MIN);
     terms.lowestBitExponent =
         (int) (Double.doubleToRawLongBits(minimum) - ONE_BITS) - ULP_PRODUCT_BIAS;
   }

@@ -31,7 +31,9 @@ public final class VectorWarmUp {
 
   private VectorWarmUp() {}
 
-  /** Waits once for each JVM, and gives up after 10,000 passes on a kernel that keeps allocating. */
+  /**
+   * Waits once for each JVM, and gives up after 10,000 passes on a kernel that keeps allocating.
+   */
   public static synchronized void awaitCompilation() {
     if (hasRun || !KernelSelection.HAS_VECTORS) {
       return;
