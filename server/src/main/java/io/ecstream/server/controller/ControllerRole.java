@@ -1,5 +1,6 @@
 package io.ecstream.server.controller;
 
+import java.util.ArrayList;
 import static io.ecstream.server.runtime.Timeouts.CONTROLLER_POLL_INTERVAL_NANOS;
 
 import com.google.protobuf.ByteString;
@@ -38,6 +39,7 @@ public final class ControllerRole implements Role {
   private final List<String> peerIds;
   private final ProposalRouter router;
   private final ReleaseRule releaseRule = new ReleaseRule();
+  private final CommitAnnouncer announcer = new CommitAnnouncer(releaseRule);
   private final ProposalTail tail = new ProposalTail(MAX_TAIL_BYTES);
   private final FollowerSet followers;
   private final VersionReporter versionReporter;
@@ -112,17 +114,13 @@ public final class ControllerRole implements Role {
   public long poll() {
     router.poll(environment.getNanoTime());
     consensus.poll();
-    if (consensus.isInQuorum()) {
-      followers.recordQuorum();
-      HistoryPosition applied = getAppliedPosition();
-      long nowNanos = environment.getNanoTime();
-      versionReporter.poll(state, nowNanos);
-      boolean isLeader = consensus.isLeader();
-      followers
-          .getFollowers()
-          .forEach(follower -> follower.pushUpdates(applied, isLeader, nowNanos));
+    if (!consensus.isInQuorum()) {
+      return CONTROLLER_POLL_INTERVAL_NANOS;
     }
-    return CONTROLLER_POLL_INTERVAL_NANOS;
+    followers.recordQuorum();
+    long nowNanos = environment.getNanoTime();
+    versionReporter.poll(state, nowNanos);
+    return Math.min(CONTROLLER_POLL_INTERVAL_NANOS, pushUpdates(nowNanos));
   }
 
   @Override
@@ -138,6 +136,25 @@ public final class ControllerRole implements Role {
   /** Returns the ids of the sources and sinks that the applied log has removed. */
   public List<String> listRemovedIds() {
     return state.getMembers().getMembership().getRemovedIdsList();
+  }
+
+  /** Returns the longest acceptable delay before the next call. */
+  private long pushUpdates(long nowNanos) {
+    boolean isLeader = consensus.isLeader();
+    List<MetadataFollower> receivers = new ArrayList<>();
+    for (MetadataFollower follower : followers.getFollowers()) {
+      follower.discardUnusedSnapshot(nowNanos);
+      if (isLeader || follower.wasRecentlyBehind(nowNanos)) {
+        receivers.add(follower);
+      }
+    }
+    if (receivers.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    HistoryPosition applied = getAppliedPosition();
+    long releasedCount = releaseRule.getReleasedCount(applied);
+    receivers.forEach(follower -> follower.pushUpdates(applied, releasedCount, nowNanos));
+    return announcer.poll(followers.getFollowers(), applied, releasedCount, nowNanos);
   }
 
   private void submitOwnProposal(ByteString proposal) {

@@ -1,5 +1,6 @@
 package io.ecstream.server.controller;
 
+import static io.ecstream.server.runtime.Timeouts.FOLLOWER_PUSH_DURATION_NANOS;
 import static io.ecstream.server.runtime.Timeouts.FOLLOWER_STALL_CHECK_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.FOLLOWER_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.SNAPSHOT_SEND_INTERVAL_NANOS;
@@ -15,8 +16,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Announces the applied proposals to one source or sink, sends those that the {@link ReleaseRule}
- * allows, and repeats what the node has missed.
+ * Sends one source or sink the proposals that the {@link ReleaseRule} allows, and repeats what it
+ * has missed. The leader always pushes new ones. Another controller does so only after a request
+ * has shown that the node is behind it.
  */
 final class MetadataFollower {
   private static final int MESSAGE_TARGET_BYTES = 1 << 20;
@@ -31,6 +33,10 @@ final class MetadataFollower {
   private final Interval stallInterval = Interval.ofNanos(FOLLOWER_STALL_CHECK_INTERVAL_NANOS);
 
   private long lastRequestNanos;
+
+  /** The time of the last request by which the node was behind this controller. */
+  private @Nullable Long behindNanos;
+
   private long reportedCount = -1;
   private long sentCount;
 
@@ -69,12 +75,16 @@ final class MetadataFollower {
     boolean isStalled = hasState && detectStall(appliedCount, nowNanos) && mayRepeat;
     sentCount = isStalled ? appliedCount : Math.max(sentCount, appliedCount);
 
-    if (releaseRule.getReleasedCount(nodeId, applied) < applied.getEntryCount()) {
-      announcePosition(applied);
+    long releasedCount = releaseRule.getReleasedCount(applied);
+    if (!hasState || appliedCount < applied.getEntryCount()) {
+      behindNanos = nowNanos;
+      if (limitToOwnReport(releasedCount, applied) < applied.getEntryCount()) {
+        announcePosition(applied);
+      }
     }
-    if (!pushEntries(applied)) {
+    if (!pushEntries(applied, releasedCount)) {
       // A restarted node compares this hash with its stored one before it gets a snapshot.
-      sendEntries(tail.readEntries(appliedCount, 0, 0));
+      sendEntries(tail.readEntries(appliedCount, 0, 0), applied);
     }
     boolean needsSnapshot =
         hasState
@@ -86,28 +96,41 @@ final class MetadataFollower {
         && snapshotInterval.tryRestart(nowNanos)) {
       pendingSnapshot = snapshotSupplier.get();
     }
-    pushSnapshot(applied);
+    pushSnapshot(applied, releasedCount);
     if (isStalled) {
       repeatCount++;
     }
   }
 
-  /**
-   * Sends what is due and not sent yet. Only the leader announces unasked, because it applies an
-   * entry first.
-   */
-  void pushUpdates(HistoryPosition applied, boolean isLeader, long nowNanos) {
-    if (nowNanos - lastRequestNanos > FOLLOWER_TIMEOUT_NANOS) {
-      discardSnapshot();
-      return;
-    }
-    if (isLeader
-        && !applied.equals(announcedPosition)
-        && !releaseRule.hasReported(nodeId, applied)) {
+  String getNodeId() {
+    return nodeId;
+  }
+
+  /** Returns whether a controller that does not lead is to push entries to this node. */
+  boolean wasRecentlyBehind(long nowNanos) {
+    return behindNanos != null && nowNanos - behindNanos < FOLLOWER_PUSH_DURATION_NANOS;
+  }
+
+  /** Has no effect if this controller has already announced {@code applied} to the node. */
+  void announceOnce(HistoryPosition applied, long nowNanos) {
+    if (isResponsive(nowNanos) && !applied.equals(announcedPosition)) {
       announcePosition(applied);
     }
-    pushSnapshot(applied);
-    pushEntries(applied);
+  }
+
+  /** Sends what is released and not sent yet. */
+  void pushUpdates(HistoryPosition applied, long releasedCount, long nowNanos) {
+    if (isResponsive(nowNanos)) {
+      pushSnapshot(applied, releasedCount);
+      pushEntries(applied, releasedCount);
+    }
+  }
+
+  /** Frees the snapshot of a node that has stopped requesting it. */
+  void discardUnusedSnapshot(long nowNanos) {
+    if (!isResponsive(nowNanos)) {
+      discardSnapshot();
+    }
   }
 
   void discardSnapshot() {
@@ -115,12 +138,11 @@ final class MetadataFollower {
   }
 
   /** Returns whether it sent any proposal. */
-  private boolean pushEntries(HistoryPosition applied) {
-    long releasedCount = releaseRule.getReleasedCount(nodeId, applied);
+  private boolean pushEntries(HistoryPosition applied, long releasedCount) {
     long initialCount = sentCount;
     while (hasState && sentCount >= tail.getStartCount() && sentCount < releasedCount) {
       MetadataEntries entries = tail.readEntries(sentCount, releasedCount, MESSAGE_TARGET_BYTES);
-      if (!sendEntries(entries)) {
+      if (!sendEntries(entries, applied)) {
         break;
       }
       sentCount += entries.getProposalsCount();
@@ -144,9 +166,18 @@ final class MetadataFollower {
     announcedPosition = applied;
   }
 
-  private void pushSnapshot(HistoryPosition applied) {
+  /** A snapshot carries no position, so the node must have recorded one before it gets that. */
+  private long limitToOwnReport(long releasedCount, HistoryPosition applied) {
+    return Math.min(releasedCount, releaseRule.getReportedCount(nodeId, applied));
+  }
+
+  private boolean isResponsive(long nowNanos) {
+    return nowNanos - lastRequestNanos <= FOLLOWER_TIMEOUT_NANOS;
+  }
+
+  private void pushSnapshot(HistoryPosition applied, long releasedCount) {
     if (pendingSnapshot != null
-        && pendingSnapshot.getAppliedCount() <= releaseRule.getReleasedCount(nodeId, applied)) {
+        && pendingSnapshot.getAppliedCount() <= limitToOwnReport(releasedCount, applied)) {
       network.send(nodeId, NodeMessage.newBuilder().setMetadataSnapshot(pendingSnapshot).build());
       sentCount = pendingSnapshot.getAppliedCount();
       repeatCount++;
@@ -154,11 +185,11 @@ final class MetadataFollower {
     }
   }
 
-  private boolean sendEntries(MetadataEntries entries) {
+  private boolean sendEntries(MetadataEntries entries, HistoryPosition applied) {
     return network.send(
         nodeId,
         NodeMessage.newBuilder()
-            .setMetadataEntries(entries.toBuilder().setRepeatCount(repeatCount))
+            .setMetadataEntries(entries.toBuilder().setRepeatCount(repeatCount).setPosition(applied))
             .build());
   }
 }

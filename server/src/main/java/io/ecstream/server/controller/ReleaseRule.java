@@ -1,5 +1,9 @@
 package io.ecstream.server.controller;
 
+import java.util.function.Predicate;
+import java.util.Set;
+import java.util.Optional;
+import java.util.HashSet;
 import io.ecstream.server.runtime.Histories;
 import io.ecstream.server.runtime.Witnesses;
 import io.ecstream.server.wire.HistoryPosition;
@@ -11,12 +15,13 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * Decides which committed entries a source or sink may receive: those that it has reported, and
- * that one of its backups has reported or every controller has applied. So an entry that has had an
- * effect is still known after the loss of that node and of both controllers that committed it.
+ * Decides which committed entries the sources and sinks may receive: those that a witness has
+ * reported, and that one of its backups has reported or every controller has applied. So an entry
+ * that has had an effect is still known after the loss of one witness and of both controllers that
+ * committed it.
  *
  * <p>The rule must hold in every witness list that is in force, since a starting controller may use
- * any of them. A node that is not in a list gets what some witness of that list may receive.
+ * any of them.
  */
 final class ReleaseRule {
   private final Map<String, WitnessReport> reports = new HashMap<>();
@@ -41,35 +46,57 @@ final class ReleaseRule {
     }
   }
 
-  boolean hasReported(String witnessId, HistoryPosition position) {
-    return Histories.POSITION_ORDER.compare(getReport(witnessId).getPosition(), position) >= 0;
-  }
-
-  /** Returns how many of the entries up to {@code applied} may be sent to {@code nodeId}. */
-  long getReleasedCount(String nodeId, HistoryPosition applied) {
-    long releasedCount = getReportedCount(nodeId, applied);
+  /** Returns how many of the entries up to {@code applied} may be sent to any source or sink. */
+  long getReleasedCount(HistoryPosition applied) {
+    long releasedCount = applied.getEntryCount();
     for (Map<String, List<String>> backupIds : backupIdsByList) {
       long listCount = 0;
-      for (String witnessId :
-          backupIds.containsKey(nodeId) ? List.of(nodeId) : backupIds.keySet()) {
-        listCount = Math.max(listCount, getBackedCount(witnessId, backupIds, applied));
+      for (Map.Entry<String, List<String>> witness : backupIds.entrySet()) {
+        if (getReportedCount(witness.getKey(), applied) > listCount) {
+          listCount =
+              Math.max(listCount, getBackedCount(witness.getKey(), witness.getValue(), applied));
+        }
       }
       releasedCount = Math.min(releasedCount, listCount);
     }
     return releasedCount;
   }
 
-  private long getBackedCount(
-      String witnessId, Map<String, List<String>> backupIds, HistoryPosition applied) {
+  /**
+   * Returns, of each list, a witness and one of its backups that have both reported {@code
+   * entryCount} entries. The result is empty if some list has no such pair.
+   */
+  Set<String> findReportingPairs(long entryCount, HistoryPosition applied) {
+    Predicate<String> hasReported = id -> getReportedCount(id, applied) >= entryCount;
+    Set<String> witnessIds = new HashSet<>();
+    for (Map<String, List<String>> backupIds : backupIdsByList) {
+      Optional<List<String>> pair =
+          backupIds.entrySet().stream()
+              .filter(witness -> hasReported.test(witness.getKey()))
+              .flatMap(
+                  witness ->
+                      witness.getValue().stream()
+                          .filter(hasReported)
+                          .map(backupId -> List.of(witness.getKey(), backupId)))
+              .findFirst();
+      if (pair.isEmpty()) {
+        return Set.of();
+      }
+      witnessIds.addAll(pair.get());
+    }
+    return witnessIds;
+  }
+
+  private long getBackedCount(String witnessId, List<String> backupIds, HistoryPosition applied) {
     long backedCount = getReport(witnessId).getUnanimousCount();
-    for (String backupId : Objects.requireNonNull(backupIds.get(witnessId))) {
+    for (String backupId : backupIds) {
       backedCount = Math.max(backedCount, getReportedCount(backupId, applied));
     }
     return Math.min(backedCount, getReportedCount(witnessId, applied));
   }
 
   /** Only positions of one term are certain to be prefixes of one history. */
-  private long getReportedCount(String witnessId, HistoryPosition applied) {
+  long getReportedCount(String witnessId, HistoryPosition applied) {
     HistoryPosition reported = getReport(witnessId).getPosition();
     return reported.getTerm() == applied.getTerm()
         ? Math.min(reported.getEntryCount(), applied.getEntryCount())

@@ -104,6 +104,11 @@ final class CommandChannel {
     return incarnation;
   }
 
+  /** Returns whether the proposal in flight has had to be repeated. */
+  boolean isProposalLate() {
+    return !inFlightCommands.isEmpty() && retryCount > 0;
+  }
+
   void submitCommand(Command command, Consumer<Outcome> completion) {
     if (command.getSerializedSize() > MAX_COMMAND_BYTES) {
       Status status =

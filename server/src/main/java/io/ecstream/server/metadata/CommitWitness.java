@@ -13,19 +13,26 @@ import java.util.function.BinaryOperator;
 /** Records the commits that the controllers announce, for a controller that has lost its log. */
 final class CommitWitness {
   private final Map<String, HistoryPosition> announcedPositions = new LinkedHashMap<>();
+  private HistoryPosition highestPosition = HistoryPosition.getDefaultInstance();
   private long fenceTerm;
 
   CommitWitness(List<String> controllerIds) {
     controllerIds.forEach(id -> announcedPositions.put(id, HistoryPosition.getDefaultInstance()));
   }
 
-  void recordAnnouncement(String controllerId, HistoryPosition position) {
-    if (position.getIsFence()) {
-      fenceTerm = Math.max(fenceTerm, position.getTerm());
-    } else if (position.getTerm() >= fenceTerm) {
-      announcedPositions.merge(
-          controllerId, position, BinaryOperator.maxBy(Histories.POSITION_ORDER));
+  /** Returns false, without any effect, if the term of {@code position} is below the fence. */
+  boolean tryRecordAnnouncement(String controllerId, HistoryPosition position) {
+    if (position.getTerm() < fenceTerm) {
+      return false;
     }
+    if (position.getIsFence()) {
+      fenceTerm = position.getTerm();
+    } else {
+      BinaryOperator<HistoryPosition> selectLater = BinaryOperator.maxBy(Histories.POSITION_ORDER);
+      announcedPositions.merge(controllerId, position, selectLater);
+      highestPosition = selectLater.apply(highestPosition, position);
+    }
+    return true;
   }
 
   WitnessReport createReport(boolean isComplete, WitnessList witnessList, HistoryPosition mark) {
@@ -42,6 +49,6 @@ final class CommitWitness {
   }
 
   HistoryPosition getHighestPosition() {
-    return Collections.max(announcedPositions.values(), Histories.POSITION_ORDER);
+    return highestPosition;
   }
 }

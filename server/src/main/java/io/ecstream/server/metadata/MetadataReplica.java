@@ -35,8 +35,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A source's or sink's copy of the metadata. It follows every controller at once and takes each
- * entry from whichever sends it first, so it needs no failover of its own.
+ * A source's or sink's copy of the metadata. It takes each entry from whichever controller sends it
+ * first, and asks all of them if the entries stop, so it needs no failover of its own.
  */
 public final class MetadataReplica {
   private static final Logger LOGGER = LoggerFactory.getLogger(MetadataReplica.class);
@@ -53,7 +53,7 @@ public final class MetadataReplica {
   private final HistoryGuard historyGuard;
   private final CommitWitness witness;
   private final CommandChannel commandChannel;
-  private final Interval followInterval = Interval.ofNanos(FOLLOW_INTERVAL_NANOS);
+  private final FollowSchedule followSchedule;
   private final Interval warningInterval = Interval.ofMillis(30_000);
 
   /** Messages that overtook an earlier one. A controller repeats any that are dropped. */
@@ -70,11 +70,6 @@ public final class MetadataReplica {
   private boolean hasSnapshot;
   private long lastContactNanos;
 
-  /** The applied count in the last {@link FollowMetadata} request. */
-  private long requestedCount;
-
-  private int controllerIndex;
-
   public MetadataReplica(Environment environment, ClusterConfig config, RecordLog historyLog) {
     maxBacklogBytes = config.settings().maxBacklogBytes();
     this.environment = environment;
@@ -85,6 +80,7 @@ public final class MetadataReplica {
     jobs = new JobCatalog(config.job(), () -> state);
     historyGuard = new HistoryGuard(historyLog);
     witness = new CommitWitness(controllerIds);
+    followSchedule = new FollowSchedule(controllerIds);
     commandChannel = new CommandChannel(environment, config);
     proposalListener = commandChannel::handleAppliedProposal;
     lastContactNanos = environment.getNanoTime();
@@ -173,15 +169,7 @@ public final class MetadataReplica {
   /** Reports to {@code controllerId} only; the others get the report with the next request. */
   public void handleAnnouncement(String controllerId, HistoryPosition position) {
     if (controllerIds.contains(controllerId)) {
-      if (!position.getIsFence()) {
-        HistoryGuard.verifyAnnouncement(position, getKnownPosition());
-      }
-      HistoryPosition known = witness.getHighestPosition();
-      if (!position.getIsFence() && Histories.POSITION_ORDER.compare(position, known) > 0) {
-        // The leader applies an entry first, and announces it unasked.
-        commandChannel.followLeader(controllerId, position.getTerm() > known.getTerm());
-      }
-      witness.recordAnnouncement(controllerId, position);
+      var _ = recordAnnouncement(controllerId, position);
       long witnessEpoch = state.getMembers().getWitnessList().getEpoch();
       WitnessReport report = createReport(WitnessList.newBuilder().setEpoch(witnessEpoch).build());
       environment
@@ -190,10 +178,25 @@ public final class MetadataReplica {
     }
   }
 
+  /** Returns false if {@code position} is below a fence. */
+  private boolean recordAnnouncement(String controllerId, HistoryPosition position) {
+    if (!position.getIsFence()) {
+      HistoryGuard.verifyAnnouncement(position, getKnownPosition());
+      HistoryPosition known = witness.getHighestPosition();
+      if (Histories.POSITION_ORDER.compare(position, known) > 0) {
+        // The leader applies an entry first, and announces it unasked.
+        commandChannel.followLeader(controllerId, position.getTerm() > known.getTerm());
+      }
+    }
+    return witness.tryRecordAnnouncement(controllerId, position);
+  }
+
   public void handleEntries(String controllerId, MetadataEntries entries) {
     repeatCountsByController.put(controllerId, entries.getRepeatCount());
     historyGuard.verifyHash(entries.getAppliedCount(), entries.getHistoryHash());
-    if (!hasSnapshot) {
+    // A witness must report every entry that it has applied, so a fence refuses the entries too.
+    boolean isRecorded = recordAnnouncement(controllerId, entries.getPosition());
+    if (!hasSnapshot || (!isRecorded && entries.getProposalsCount() > 0)) {
       return;
     }
     earlyEntries.add(entries);
@@ -219,7 +222,7 @@ public final class MetadataReplica {
     if (historyHash != state.getHistoryHash()) {
       throw HistoryGuard.createContradiction(state.getAppliedCount());
     }
-    lastContactNanos = environment.getNanoTime();
+    recordContact();
     for (long index = skippedCount; index < entries.getProposalsCount(); index++) {
       MetadataState.AppliedProposal applied =
           state.applyProposal(entries.getProposals((int) index));
@@ -238,14 +241,12 @@ public final class MetadataReplica {
       historyGuard.verifyHistory(state, known);
       publishPosition();
       hasSnapshot = true;
-      lastContactNanos = environment.getNanoTime();
+      recordContact();
     }
   }
 
   public void poll(long nowNanos) {
-    if (followInterval.tryRestart(nowNanos)) {
-      followControllers(nowNanos);
-    }
+    followControllers(nowNanos);
     if (hasSnapshot) {
       historyGuard.recordProgress(state, nowNanos);
       commandChannel.poll(state, nowNanos);
@@ -281,16 +282,21 @@ public final class MetadataReplica {
     }
   }
 
-  /** Returns one controller in turn while entries arrive, and otherwise all of them. */
-  private List<String> selectControllers(long appliedCount) {
-    boolean hasAdvanced = appliedCount > requestedCount;
-    requestedCount = appliedCount;
-    controllerIndex = (controllerIndex + 1) % controllerIds.size();
-    return hasAdvanced ? List.of(controllerIds.get(controllerIndex)) : controllerIds;
+  private void recordContact() {
+    lastContactNanos = environment.getNanoTime();
+    followSchedule.recordContact();
   }
 
   private void followControllers(long nowNanos) {
     long appliedCount = hasSnapshot ? state.getAppliedCount() : historyGuard.getRecordedCount();
+    boolean awaitsEntry =
+        !isSessionOpen()
+            || commandChannel.isProposalLate()
+            || witness.getHighestPosition().getEntryCount() > appliedCount;
+    List<String> dueIds = followSchedule.takeDueControllers(appliedCount, awaitsEntry, nowNanos);
+    if (dueIds.isEmpty()) {
+      return;
+    }
     WitnessList witnesses = state.getMembers().getWitnessList();
     FollowMetadata.Builder request =
         FollowMetadata.newBuilder()
@@ -298,7 +304,7 @@ public final class MetadataReplica {
             .setNeedsSnapshot(!hasSnapshot)
             .setWitnessReport(
                 createReport(witnesses.getWitnessesCount() > 0 ? witnesses : fileWitnesses));
-    for (String controllerId : selectControllers(appliedCount)) {
+    for (String controllerId : dueIds) {
       request.setReceivedRepeatCount(repeatCountsByController.getOrDefault(controllerId, 0L));
       environment
           .getNetwork()

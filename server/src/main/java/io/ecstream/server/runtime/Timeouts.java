@@ -59,9 +59,20 @@ public final class Timeouts {
   public static final long CONTROLLER_TIMEOUT_NANOS = MILLISECONDS.toNanos(150);
 
   /** Without a FollowMetadata request, until a controller stops sending to the node. */
-  public static final long FOLLOWER_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
+  public static final long FOLLOWER_TIMEOUT_NANOS = MILLISECONDS.toNanos(400);
 
+  /** Between the FollowMetadata requests of a node that may lack entries. */
   public static final long FOLLOW_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+
+  /** Between those of any other node, each of which goes to one controller. */
+  public static final long FOLLOW_KEEPALIVE_INTERVAL_NANOS = 2 * FOLLOW_INTERVAL_NANOS;
+
+  /** A controller that does not lead pushes entries for this long to a node that was behind it. */
+  public static final long FOLLOWER_PUSH_DURATION_NANOS = MILLISECONDS.toNanos(200);
+
+  /** From the announcement of a commit to two witnesses, until all of them get it. */
+  public static final long ANNOUNCEMENT_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(2);
+
   public static final long FOLLOWER_STALL_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(15);
   public static final long SNAPSHOT_SEND_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
 

@@ -1,5 +1,6 @@
 package io.ecstream.server.controller;
 
+import io.ecstream.server.runtime.Timeouts;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -46,6 +47,7 @@ class ControllerRoleTest {
 
   @Test
   void sendsTheEmptySnapshotThenPushesEachPollsProposalsTogether() {
+    consensus.isLeader = true;
     assertThat(sendFollowRequest(0, true)).last().matches(NodeMessage::hasMetadataSnapshot);
     sendFollowRequest(0, false);
 
@@ -56,11 +58,12 @@ class ControllerRoleTest {
         .singleElement()
         .extracting(NodeMessage::getMetadataEntries)
         .isEqualTo(
-            MetadataEntries.newBuilder().addAllProposals(proposals).setRepeatCount(1).build());
+            MetadataEntries.newBuilder().addAllProposals(proposals).setRepeatCount(1).setPosition(expectedState.getPosition()).build());
   }
 
   @Test
   void repeatsOnlyOnceTheFollowerHasStalled() {
+    consensus.isLeader = true;
     commitProposal(10);
     long firstHash = expectedState.getHistoryHash();
     sendFollowRequest(1, false);
@@ -68,7 +71,7 @@ class ControllerRoleTest {
     role.poll();
     network.takeMessages(SOURCE_ID);
     MetadataEntries.Builder position =
-        MetadataEntries.newBuilder().setAppliedCount(1).setHistoryHash(firstHash);
+        MetadataEntries.newBuilder().setAppliedCount(1).setHistoryHash(firstHash).setPosition(expectedState.getPosition());
 
     assertThat(sendFollowRequest(1, false).getFirst().getMetadataEntries())
         .isEqualTo(position.build());
@@ -81,6 +84,7 @@ class ControllerRoleTest {
 
   @Test
   void skipsWhatTheFollowerHasFromAnotherController() {
+    consensus.isLeader = true;
     sendFollowRequest(2, false);
     commitProposal(10);
     commitProposal(20);
@@ -91,11 +95,32 @@ class ControllerRoleTest {
 
   @Test
   void stopsPushingToAnUnresponsiveFollower() {
+    consensus.isLeader = true;
     sendFollowRequest(0, false);
     scheduler.runFor(Duration.ofSeconds(1));
     commitProposal(10);
     role.poll();
 
+    assertThat(network.takeMessages(SOURCE_ID)).isEmpty();
+  }
+
+  @Test
+  void pushesWithoutLeadingOnlyAfterTheFollowerWasBehind() {
+    sendFollowRequest(0, false);
+    commitProposal(10);
+    role.poll();
+    assertThat(network.takeMessages(SOURCE_ID)).isEmpty();
+
+    assertThat(sendFollowRequest(0, false).getLast().getMetadataEntries().getProposalsCount())
+        .isEqualTo(1);
+    commitProposal(20);
+    role.poll();
+    assertThat(network.takeMessages(SOURCE_ID)).hasSize(1);
+
+    scheduler.runFor(Duration.ofNanos(Timeouts.FOLLOWER_PUSH_DURATION_NANOS));
+    sendFollowRequest(2, false);
+    commitProposal(30);
+    role.poll();
     assertThat(network.takeMessages(SOURCE_ID)).isEmpty();
   }
 

@@ -40,36 +40,45 @@ class ReleaseRuleTest {
     recordReport("source-0", 3, 10, 0);
     recordReport("source-1", 3, 10, 0);
     recordReport("sink-1", 3, 6, 0);
-    assertThat(rule.getReleasedCount("source-0", APPLIED)).isEqualTo(6);
-    assertThat(rule.getReleasedCount("source-1", APPLIED)).isEqualTo(6);
+    assertThat(rule.getReleasedCount(APPLIED)).isEqualTo(6);
 
     rule.replaceLists(List.of(laterList));
-    assertThat(rule.getReleasedCount("source-1", APPLIED)).isEqualTo(10);
+    assertThat(rule.getReleasedCount(APPLIED)).isEqualTo(10);
   }
 
   @Test
   void releasesWhatAWitnessOnAnotherHostHasReported() {
     recordReport("source-0", 3, 10, 0);
     recordReport("sink-0", 3, 10, 0);
-    assertThat(rule.getReleasedCount("source-0", APPLIED)).isZero();
+    assertThat(rule.getReleasedCount(APPLIED)).isZero();
 
     recordReport("sink-1", 3, 8, 0);
-    assertThat(rule.getReleasedCount("source-0", APPLIED)).isEqualTo(8);
+    assertThat(rule.getReleasedCount(APPLIED)).isEqualTo(8);
   }
 
   @Test
   void releasesWhatEveryControllerHasAnnouncedWithoutABackup() {
     recordReport("source-0", 3, 10, 7);
 
-    assertThat(rule.getReleasedCount("source-0", APPLIED)).isEqualTo(7);
+    assertThat(rule.getReleasedCount(APPLIED)).isEqualTo(7);
   }
 
   @Test
-  void releasesNothingAboveTheReceiversOwnReport() {
+  void releasesNothingThatOnlyOneWitnessHasReported() {
     recordReport("source-0", 3, 4, 0);
     recordReport("sink-1", 3, 10, 0);
 
-    assertThat(rule.getReleasedCount("source-0", APPLIED)).isEqualTo(4);
+    assertThat(rule.getReleasedCount(APPLIED)).isEqualTo(4);
+  }
+
+  @Test
+  void findsOnlyAPairOnDifferentHosts() {
+    recordReport("source-0", 3, 10, 0);
+    recordReport("sink-0", 3, 10, 0);
+    recordReport("sink-1", 3, 9, 0);
+    assertThat(rule.findReportingPairs(10, APPLIED)).isEmpty();
+
+    assertThat(rule.findReportingPairs(9, APPLIED)).containsExactlyInAnyOrder("source-0", "sink-1");
   }
 
   @Test
@@ -77,8 +86,7 @@ class ReleaseRuleTest {
     recordReport("source-0", 3, 10, 0);
     recordReport("sink-1", 4, 10, 10);
 
-    assertThat(rule.getReleasedCount("source-0", APPLIED)).isZero();
-    assertThat(rule.getReleasedCount("sink-1", APPLIED)).isZero();
+    assertThat(rule.getReleasedCount(APPLIED)).isZero();
   }
 
   @Test
@@ -90,10 +98,10 @@ class ReleaseRuleTest {
     rule.recordReport("source-0", report.setPosition(APPLIED).build());
 
     rule.recordReport("source-0", olderReport.build());
-    assertThat(rule.getReleasedCount("source-0", APPLIED)).isEqualTo(10);
+    assertThat(rule.getReleasedCount(APPLIED)).isEqualTo(10);
 
     rule.recordReport("source-0", olderReport.setIsComplete(false).build());
-    assertThat(rule.getReleasedCount("source-0", APPLIED)).isEqualTo(9);
+    assertThat(rule.getReleasedCount(APPLIED)).isEqualTo(9);
   }
 
   private void recordReport(String witnessId, long term, long entryCount, long unanimousCount) {

@@ -1,5 +1,6 @@
 package io.ecstream.server.metadata;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.ecstream.server.transport.SocketFixtures.createConfig;
 import static io.ecstream.server.transport.SocketFixtures.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -54,6 +55,23 @@ class MetadataReplicaTest {
     assertThatThrownBy(() -> replica.handleEntries("controller-0", entries))
         .hasMessageContaining("contradicts");
     assertThat(replica.getState().getAppliedCount()).isEqualTo(1);
+  }
+
+  /** Its reports would otherwise lack an entry that it has applied. */
+  @ParameterizedTest
+  @CsvSource({"6, 1", "7, 2"})
+  void appliesNoEntryOfATermBelowItsFence(long term, long expectedCount) {
+    replica.handleAnnouncement(
+        "controller-0", HistoryPosition.newBuilder().setTerm(7).setIsFence(true).build());
+
+    replica.handleEntries(
+        "controller-0",
+        createPositionAfter(FIRST).toBuilder()
+            .addProposals(OTHER)
+            .setPosition(createAnnouncement(term, 2, 0))
+            .build());
+
+    assertThat(replica.getState().getAppliedCount()).isEqualTo(expectedCount);
   }
 
   @Test
@@ -129,7 +147,7 @@ class MetadataReplicaTest {
 
     for (int appliedCount = 1; appliedCount <= controllerIds.size(); appliedCount++) {
       follower.handleSnapshot(MetadataSnapshot.newBuilder().setAppliedCount(appliedCount).build());
-      nowNanos += Timeouts.FOLLOW_INTERVAL_NANOS;
+      nowNanos += Timeouts.FOLLOW_KEEPALIVE_INTERVAL_NANOS;
       follower.poll(nowNanos);
     }
     assertOneFollowRequestEach(network, controllerIds);

@@ -40,6 +40,11 @@ final class TimeoutsTest {
   /** P8: output resumes within this time after the failure of a source or sink. */
   private static final long FAILOVER_LIMIT_NANOS = MILLISECONDS.toNanos(1000);
 
+  /** A keepalive leaves at the end of a follow interval, each of which ends at a poll. */
+  private static final long KEEPALIVE_PERIOD_NANOS =
+      Math.ceilDiv(Timeouts.FOLLOW_KEEPALIVE_INTERVAL_NANOS, FOLLOW_INTERVAL_NANOS)
+          * (FOLLOW_INTERVAL_NANOS + IDLE_POLL_INTERVAL_NANOS);
+
   @Test
   void idlePollsDoNotCountAsPauses() {
     assertThat(PAUSE_THRESHOLD_NANOS).isGreaterThanOrEqualTo(2 * IDLE_POLL_INTERVAL_NANOS);
@@ -62,7 +67,7 @@ final class TimeoutsTest {
     assertThat(SINK_PROGRESS_TIMEOUT_NANOS)
         .isGreaterThan(2 * (SINK_PROGRESS_INTERVAL_NANOS + IDLE_POLL_INTERVAL_NANOS));
     assertThat(CONTROLLER_TIMEOUT_NANOS)
-        .isGreaterThan(2 * (FOLLOW_INTERVAL_NANOS + IDLE_POLL_INTERVAL_NANOS));
+        .isGreaterThan(2 * KEEPALIVE_PERIOD_NANOS);
     assertThat(RESULT_SYNC_TIMEOUT_NANOS)
         .isGreaterThan(
             PROGRESS_REPORT_INTERVAL_NANOS
@@ -84,8 +89,7 @@ final class TimeoutsTest {
   @Test
   void controllerThatIsAskedInTurnSurvivesOneLostRequest() {
     long controllerCount = 3;
-    assertThat(FOLLOWER_TIMEOUT_NANOS)
-        .isGreaterThan(2 * controllerCount * (FOLLOW_INTERVAL_NANOS + IDLE_POLL_INTERVAL_NANOS));
+    assertThat(FOLLOWER_TIMEOUT_NANOS).isGreaterThan(2 * controllerCount * KEEPALIVE_PERIOD_NANOS);
   }
 
   @Test
