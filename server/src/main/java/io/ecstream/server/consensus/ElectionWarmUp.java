@@ -1,6 +1,6 @@
 package io.ecstream.server.consensus;
 
-import static io.ecstream.server.runtime.Timeouts.LEADER_HEARTBEAT_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.RAFT_RETRY_INTERVAL_NANOS;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.server.runtime.Protobufs;
@@ -60,7 +60,7 @@ public final class ElectionWarmUp {
   }
 
   private void pollMembers() {
-    nowNanos += LEADER_HEARTBEAT_INTERVAL_NANOS;
+    nowNanos += RAFT_RETRY_INTERVAL_NANOS;
     for (RaftCore core : cores) {
       core.submitEntry(ByteString.EMPTY);
       core.poll(nowNanos);

@@ -1,5 +1,7 @@
 package io.ecstream.server.consensus;
 
+import static io.ecstream.server.runtime.Timeouts.PING_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.RAFT_RETRY_INTERVAL_NANOS;
 import io.ecstream.server.wire.RaftMessage;
 import java.util.Arrays;
 import java.util.function.BiPredicate;
@@ -18,6 +20,11 @@ final class Peer {
   private final long[] roundTripNanos = new long[ROUND_TRIP_SAMPLE_COUNT];
   private int sampleIndex;
   private long confirmedNanos;
+
+  /** How long the peer waited before it echoed {@code confirmedNanos}. */
+  private long confirmationDelayNanos;
+
+  private boolean isEchoRequested;
   private long sentNanos;
   private long receivedNanos;
   private @Nullable RaftMessage lastReceived;
@@ -45,6 +52,16 @@ final class Peer {
     return confirmedNanos;
   }
 
+  /** Returns the age of the last complete round trip, less the peer's wait before its echo. */
+  long getContactAgeNanos(long nowNanos) {
+    return nowNanos - confirmedNanos - confirmationDelayNanos;
+  }
+
+  /** Returns whether the peer has requested an echo since the last message to it. */
+  boolean isEchoRequested() {
+    return isEchoRequested;
+  }
+
   /** Returns the least of the recent round-trip times, which ignores a single pause. */
   long getRoundTripNanos() {
     long minNanos = Long.MAX_VALUE;
@@ -66,6 +83,7 @@ final class Peer {
   void recordMessage(RaftMessage message, long nowNanos) {
     lastReceived = message;
     receivedNanos = nowNanos;
+    isEchoRequested |= message.getRequestsEcho();
     long echoedNanos = message.getEchoedNanos();
     // An echo of an earlier process has the clock of that process.
     if (message.hasEchoedNanos()
@@ -78,6 +96,7 @@ final class Peer {
       roundTripNanos[sampleIndex] = sampleNanos;
       sampleIndex = (sampleIndex + 1) % ROUND_TRIP_SAMPLE_COUNT;
       confirmedNanos = echoedNanos;
+      confirmationDelayNanos = message.getEchoDelayNanos();
     }
   }
 
@@ -85,17 +104,22 @@ final class Peer {
     return nowNanos - sentNanos >= intervalNanos;
   }
 
-  /** Sends {@code state} if it has changed, and otherwise once per {@code intervalNanos}. */
-  void sendState(RaftMessage state, long intervalNanos, long nowNanos) {
-    if (isMessageDue(intervalNanos, nowNanos) || !state.equals(lastSentState)) {
+  /**
+   * Sends {@code state} if it has changed. Otherwise it is repeated often while {@code needsEcho},
+   * and else only to measure the round trip.
+   */
+  void sendState(RaftMessage state, boolean needsEcho, long nowNanos) {
+    if (isMessageDue(needsEcho ? RAFT_RETRY_INTERVAL_NANOS : PING_INTERVAL_NANOS, nowNanos)
+        || !state.equals(lastSentState)) {
       lastSentState = state;
-      sendMessage(state.toBuilder(), nowNanos);
+      sendMessage(state.toBuilder().setRequestsEcho(needsEcho), nowNanos);
     }
   }
 
   /** Returns false if the message was dropped. */
   boolean sendMessage(RaftMessage.Builder message, long nowNanos) {
     sentNanos = nowNanos;
+    isEchoRequested = false;
     if (lastReceived != null) {
       message
           .setEchoedNanos(lastReceived.getSentNanos())

@@ -1,5 +1,6 @@
 package io.ecstream.server.consensus;
 
+import static io.ecstream.server.runtime.Timeouts.ECHO_REQUEST_DELAY_NANOS;
 import static io.ecstream.server.runtime.Timeouts.LEADER_HEARTBEAT_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.MIN_LEADER_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.PING_INTERVAL_NANOS;
@@ -136,7 +137,7 @@ final class RaftCore {
       Peer third = peers.get(peers.getFirst() == peer ? 1 : 0);
       if (leader != null
           && !message.hasAppend()
-          && nowNanos - third.getConfirmedNanos() < MIN_LEADER_TIMEOUT_NANOS / 2) {
+          && third.getContactAgeNanos(nowNanos) < MIN_LEADER_TIMEOUT_NANOS / 2) {
         // The third member still follows it, and would otherwise wait for its timeout.
         startElection(message.getTerm() + 1, nowNanos);
       } else if (message.getKindCase() == RaftMessage.KindCase.KIND_NOT_SET) {
@@ -165,7 +166,7 @@ final class RaftCore {
     }
   }
 
-  /** Call after each group of messages and syncs, and at least once per heartbeat interval. */
+  /** Call after each group of messages and syncs, and at least every CONTROLLER_POLL_INTERVAL_NANOS. */
   void poll(long nowNanos) {
     if (floorPosition == null || hasDiverged) {
       return;
@@ -320,9 +321,13 @@ final class RaftCore {
     } else if (log.isVoteSynced() && log.getVotedId().equals(peer.getId())) {
       state.setIsVoteGranted(true);
     }
-    // Between two followers, messages only measure the round trip.
-    boolean isProbe = follower != null && !state.hasAppendReply() && !state.hasPreVote();
-    peer.sendState(
-        state.build(), isProbe ? PING_INTERVAL_NANOS : LEADER_HEARTBEAT_INTERVAL_NANOS, nowNanos);
+    // Under load, the appends echo the replies. Two followers only measure their round trip.
+    boolean needsEcho =
+        follower == null
+            || state.hasPreVote()
+            || (state.hasAppendReply()
+                && (state.getAppendReply().hasRejection()
+                    || nowNanos - peer.getConfirmedNanos() >= ECHO_REQUEST_DELAY_NANOS));
+    peer.sendState(state.build(), needsEcho, nowNanos);
   }
 }

@@ -84,7 +84,17 @@ public final class Timeouts {
   /** The leader drops repeats of a proposal for this long only, as consensus reports no loss. */
   public static final long PROPOSAL_DEDUPLICATION_TIMEOUT_NANOS = MILLISECONDS.toNanos(90);
 
-  public static final long LEADER_HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
+  /** A proposal that no event waits for is appended with the next run, or else after this time. */
+  public static final long MAX_PROPOSAL_DEFERRAL_NANOS = MILLISECONDS.toNanos(8);
+
+  /** From the start of a follower's last complete round trip, until it requests a heartbeat. */
+  public static final long ECHO_REQUEST_DELAY_NANOS = MILLISECONDS.toNanos(10);
+
+  /** Between the repeats of a Raft message that needs an answer. */
+  public static final long RAFT_RETRY_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
+
+  /** The longest time without a message from the leader, if a follower requests none. */
+  public static final long LEADER_HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
   /** Without a round trip to the leading controller, until a follower suspects it. */
   public static final long MIN_LEADER_TIMEOUT_NANOS = MILLISECONDS.toNanos(30);

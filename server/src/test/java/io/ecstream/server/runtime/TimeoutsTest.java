@@ -97,9 +97,16 @@ final class TimeoutsTest {
     assertThat(Timeouts.MIN_LEADER_TIMEOUT_NANOS)
         .isGreaterThan(Timeouts.FIRST_PROPOSAL_RETRY_DELAY_NANOS + IDLE_POLL_INTERVAL_NANOS)
         .isGreaterThan(
-            2
-                * (Timeouts.LEADER_HEARTBEAT_INTERVAL_NANOS
-                    + Timeouts.CONTROLLER_POLL_INTERVAL_NANOS));
+            Timeouts.ECHO_REQUEST_DELAY_NANOS
+                + Timeouts.RAFT_RETRY_INTERVAL_NANOS
+                + 2 * Timeouts.CONTROLLER_POLL_INTERVAL_NANOS);
+  }
+
+  @Test
+  void leaderAppendsADeferredProposalBeforeItsRetry() {
+    assertThat(Timeouts.FIRST_PROPOSAL_RETRY_DELAY_NANOS)
+        .isGreaterThan(
+            Timeouts.MAX_PROPOSAL_DEFERRAL_NANOS + Timeouts.CONTROLLER_POLL_INTERVAL_NANOS);
   }
 
   @Test
