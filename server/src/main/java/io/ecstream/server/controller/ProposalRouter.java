@@ -1,5 +1,8 @@
 package io.ecstream.server.controller;
 
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import static io.ecstream.server.runtime.Timeouts.MAX_PROPOSAL_DEFERRAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.PROPOSAL_DEDUPLICATION_TIMEOUT_NANOS;
 
 import com.google.protobuf.ByteString;
@@ -14,6 +17,9 @@ import java.util.Map;
 /**
  * Submits proposals on the leader, without their repeats. Elsewhere it forwards them, and keeps
  * each sender's last one in case this controller is elected.
+ *
+ * <p>While runs arrive, the leader defers a deferrable proposal until the next one, so that both
+ * share their messages and syncs.
  */
 final class ProposalRouter {
   private record HeldProposal(ByteString proposal, long receivedNanos) {}
@@ -27,6 +33,11 @@ final class ProposalRouter {
 
   private final Map<String, HeldProposal> heldProposalsBySender = new LinkedHashMap<>();
 
+  /** Oldest first. Their senders repeat them if this controller stops leading. */
+  private final List<HeldProposal> deferredProposals = new ArrayList<>();
+
+  private @Nullable Long lastUrgentNanos;
+
   ProposalRouter(Consensus consensus, Network network, List<String> peerIds) {
     this.consensus = consensus;
     this.network = network;
@@ -35,6 +46,14 @@ final class ProposalRouter {
 
   void routeProposal(String senderId, Propose propose, long nowNanos) {
     if (consensus.isLeader()) {
+      if (!propose.getIsDeferrable()) {
+        lastUrgentNanos = nowNanos;
+      } else if (lastUrgentNanos != null
+          && nowNanos - lastUrgentNanos < MAX_PROPOSAL_DEFERRAL_NANOS) {
+        deferredProposals.add(new HeldProposal(propose.getProposal(), nowNanos));
+        return;
+      }
+      submitDeferredProposals(nowNanos);
       submitOnce(propose.getProposal(), nowNanos);
       return;
     }
@@ -48,11 +67,16 @@ final class ProposalRouter {
     }
   }
 
-  /** Submits the recent held proposals once this controller leads. */
+  /** Submits the overdue deferred proposals, and the recent held ones after an election. */
   void poll(long nowNanos) {
     if (!consensus.isLeader()) {
       submitNanos.clear();
+      deferredProposals.clear();
       return;
+    }
+    if (!deferredProposals.isEmpty()
+        && nowNanos - deferredProposals.getFirst().receivedNanos() >= MAX_PROPOSAL_DEFERRAL_NANOS) {
+      submitDeferredProposals(nowNanos);
     }
     for (HeldProposal held : heldProposalsBySender.values()) {
       if (nowNanos - held.receivedNanos() < PROPOSAL_DEDUPLICATION_TIMEOUT_NANOS) {
@@ -60,6 +84,11 @@ final class ProposalRouter {
       }
     }
     heldProposalsBySender.clear();
+  }
+
+  private void submitDeferredProposals(long nowNanos) {
+    deferredProposals.forEach(deferred -> submitOnce(deferred.proposal(), nowNanos));
+    deferredProposals.clear();
   }
 
   private void submitOnce(ByteString proposal, long nowNanos) {

@@ -225,13 +225,22 @@ final class CommandChannel {
     return commands;
   }
 
+  /** Returns whether the commands in flight only let the cluster release data. */
+  private boolean isDeferrable() {
+    return !inFlightCommands.isEmpty()
+        && inFlightCommands.stream()
+            .map(PendingCommand::command)
+            .allMatch(command -> command.hasReportSinkProgress() || command.hasCommitPosition());
+  }
+
   private Proposal.Builder createProposal() {
     return Proposal.newBuilder().setNodeId(environment.getNodeId());
   }
 
   private void sendProposal(ByteString proposal, List<String> receiverIds) {
-    NodeMessage message =
-        NodeMessage.newBuilder().setPropose(Propose.newBuilder().setProposal(proposal)).build();
+    Propose.Builder propose =
+        Propose.newBuilder().setProposal(proposal).setIsDeferrable(isDeferrable());
+    NodeMessage message = NodeMessage.newBuilder().setPropose(propose).build();
     receiverIds.forEach(controllerId -> environment.getNetwork().send(controllerId, message));
   }
 }

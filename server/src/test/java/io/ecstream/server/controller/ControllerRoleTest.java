@@ -257,6 +257,25 @@ class ControllerRoleTest {
   }
 
   @Test
+  void defersAProposalOnlyWhileOthersArrive() {
+    consensus.isLeader = true;
+    role.handleMessage(SOURCE_ID, createDeferrablePropose(1));
+    assertThat(consensus.submittedEntries).as("on an idle leader").hasSize(1);
+
+    role.handleMessage(SOURCE_ID, createPropose());
+    role.handleMessage(SOURCE_ID, createDeferrablePropose(2));
+    role.poll();
+    assertThat(consensus.submittedEntries).as("on a busy leader").hasSize(2);
+    role.handleMessage(SOURCE_ID, createPropose());
+    assertThat(consensus.submittedEntries).as("after the next proposal").hasSize(3);
+
+    role.handleMessage(SOURCE_ID, createDeferrablePropose(3));
+    scheduler.runFor(Duration.ofNanos(Timeouts.MAX_PROPOSAL_DEFERRAL_NANOS));
+    role.poll();
+    assertThat(consensus.submittedEntries).as("after the longest deferral").hasSize(4);
+  }
+
+  @Test
   void forwardsAProposalOnlyOnce() {
     role.handleMessage(SOURCE_ID, createPropose());
     role.handleMessage("controller-1", createPropose());
@@ -348,6 +367,13 @@ class ControllerRoleTest {
 
   private static ByteString createProposal(int paddingBytes) {
     return Proposal.newBuilder().setNodeId("x".repeat(paddingBytes)).build().toByteString();
+  }
+
+  private static NodeMessage createDeferrablePropose(int paddingBytes) {
+    return NodeMessage.newBuilder()
+        .setPropose(
+            Propose.newBuilder().setProposal(createProposal(paddingBytes)).setIsDeferrable(true))
+        .build();
   }
 
   private static NodeMessage createPropose() {
