@@ -2,6 +2,7 @@ package io.ecstream.server.consensus;
 
 import static io.ecstream.server.runtime.Timeouts.PING_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.RAFT_RETRY_INTERVAL_NANOS;
+
 import io.ecstream.server.wire.RaftMessage;
 import java.util.Arrays;
 import java.util.function.BiPredicate;

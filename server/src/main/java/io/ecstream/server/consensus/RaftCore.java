@@ -1,9 +1,7 @@
 package io.ecstream.server.consensus;
 
 import static io.ecstream.server.runtime.Timeouts.ECHO_REQUEST_DELAY_NANOS;
-import static io.ecstream.server.runtime.Timeouts.LEADER_HEARTBEAT_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.MIN_LEADER_TIMEOUT_NANOS;
-import static io.ecstream.server.runtime.Timeouts.PING_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.QUORUM_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.REPLICATION_STALL_TIMEOUT_NANOS;
 
@@ -166,7 +164,9 @@ final class RaftCore {
     }
   }
 
-  /** Call after each group of messages and syncs, and at least every CONTROLLER_POLL_INTERVAL_NANOS. */
+  /**
+   * Call after each group of messages and syncs, and at least every CONTROLLER_POLL_INTERVAL_NANOS.
+   */
   void poll(long nowNanos) {
     if (floorPosition == null || hasDiverged) {
       return;

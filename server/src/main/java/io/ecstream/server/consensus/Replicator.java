@@ -55,7 +55,8 @@ final class Replicator {
 
   /** Sends the entries that the window allows, or a heartbeat if one is due. */
   void sendAppends(long commitIndex, long nowNanos) {
-    boolean isHeartbeatDue = peer.isEchoRequested() || peer.isMessageDue(LEADER_HEARTBEAT_INTERVAL_NANOS, nowNanos);
+    boolean isHeartbeatDue =
+        peer.isEchoRequested() || peer.isMessageDue(LEADER_HEARTBEAT_INTERVAL_NANOS, nowNanos);
     boolean isInContact = nowNanos - contactEndNanos < 0;
     // A snapshot is large, so it goes only to a follower that answers.
     while (sentIndex < log.getLastIndex()

@@ -1,6 +1,5 @@
 package io.ecstream.server.controller;
 
-import java.util.ArrayList;
 import static io.ecstream.server.runtime.Timeouts.CONTROLLER_POLL_INTERVAL_NANOS;
 
 import com.google.protobuf.ByteString;
@@ -25,6 +24,7 @@ import io.ecstream.server.wire.StartSegment;
 import io.ecstream.server.wire.WitnessList;
 import io.ecstream.server.wire.WitnessReport;
 import io.micrometer.core.instrument.Gauge;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;

@@ -189,7 +189,8 @@ final class MetadataFollower {
     return network.send(
         nodeId,
         NodeMessage.newBuilder()
-            .setMetadataEntries(entries.toBuilder().setRepeatCount(repeatCount).setPosition(applied))
+            .setMetadataEntries(
+                entries.toBuilder().setRepeatCount(repeatCount).setPosition(applied))
             .build());
   }
 }

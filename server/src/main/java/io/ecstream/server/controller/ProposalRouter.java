@@ -1,7 +1,5 @@
 package io.ecstream.server.controller;
 
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
 import static io.ecstream.server.runtime.Timeouts.MAX_PROPOSAL_DEFERRAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.PROPOSAL_DEDUPLICATION_TIMEOUT_NANOS;
 
@@ -10,9 +8,11 @@ import io.ecstream.server.consensus.Consensus;
 import io.ecstream.server.runtime.Network;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.Propose;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Submits proposals on the leader, without their repeats. Elsewhere it forwards them, and keeps

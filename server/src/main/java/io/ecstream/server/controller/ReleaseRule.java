@@ -1,18 +1,16 @@
 package io.ecstream.server.controller;
 
-import java.util.function.Predicate;
-import java.util.Set;
-import java.util.Optional;
-import java.util.HashSet;
-import io.ecstream.server.runtime.Histories;
 import io.ecstream.server.runtime.Witnesses;
 import io.ecstream.server.wire.HistoryPosition;
 import io.ecstream.server.wire.WitnessList;
 import io.ecstream.server.wire.WitnessReport;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Decides which committed entries the sources and sinks may receive: those that a witness has

@@ -1,7 +1,6 @@
 package io.ecstream.server.metadata;
 
 import static io.ecstream.server.runtime.Timeouts.CONTROLLER_TIMEOUT_NANOS;
-import static io.ecstream.server.runtime.Timeouts.FOLLOW_INTERVAL_NANOS;
 
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.JobFile;

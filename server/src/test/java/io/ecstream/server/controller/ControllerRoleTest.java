@@ -1,6 +1,5 @@
 package io.ecstream.server.controller;
 
-import io.ecstream.server.runtime.Timeouts;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.runtime.PeerMonitor;
 import io.ecstream.server.runtime.RecordingNetwork;
+import io.ecstream.server.runtime.Timeouts;
 import io.ecstream.server.simulation.Scheduler;
 import io.ecstream.server.simulation.SimulatedDisk;
 import io.ecstream.server.simulation.SimulatedProcess;
@@ -58,7 +58,11 @@ class ControllerRoleTest {
         .singleElement()
         .extracting(NodeMessage::getMetadataEntries)
         .isEqualTo(
-            MetadataEntries.newBuilder().addAllProposals(proposals).setRepeatCount(1).setPosition(expectedState.getPosition()).build());
+            MetadataEntries.newBuilder()
+                .addAllProposals(proposals)
+                .setRepeatCount(1)
+                .setPosition(expectedState.getPosition())
+                .build());
   }
 
   @Test
@@ -71,7 +75,10 @@ class ControllerRoleTest {
     role.poll();
     network.takeMessages(SOURCE_ID);
     MetadataEntries.Builder position =
-        MetadataEntries.newBuilder().setAppliedCount(1).setHistoryHash(firstHash).setPosition(expectedState.getPosition());
+        MetadataEntries.newBuilder()
+            .setAppliedCount(1)
+            .setHistoryHash(firstHash)
+            .setPosition(expectedState.getPosition());
 
     assertThat(sendFollowRequest(1, false).getFirst().getMetadataEntries())
         .isEqualTo(position.build());

@@ -1,6 +1,5 @@
 package io.ecstream.server.metadata;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.ecstream.server.transport.SocketFixtures.createConfig;
 import static io.ecstream.server.transport.SocketFixtures.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,6 +27,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MetadataReplicaTest {

@@ -66,8 +66,7 @@ final class TimeoutsTest {
         .isGreaterThan(LIVENESS_PING_DELAY_NANOS + 2 * pingIntervalNanos);
     assertThat(SINK_PROGRESS_TIMEOUT_NANOS)
         .isGreaterThan(2 * (SINK_PROGRESS_INTERVAL_NANOS + IDLE_POLL_INTERVAL_NANOS));
-    assertThat(CONTROLLER_TIMEOUT_NANOS)
-        .isGreaterThan(2 * KEEPALIVE_PERIOD_NANOS);
+    assertThat(CONTROLLER_TIMEOUT_NANOS).isGreaterThan(2 * KEEPALIVE_PERIOD_NANOS);
     assertThat(RESULT_SYNC_TIMEOUT_NANOS)
         .isGreaterThan(
             PROGRESS_REPORT_INTERVAL_NANOS
