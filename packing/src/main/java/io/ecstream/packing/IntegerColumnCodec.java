@@ -41,16 +41,31 @@ public final class IntegerColumnCodec {
     return smaller.getSize() < source.remaining() ? smaller.toBuffer() : source;
   }
 
+  /** Throws like {@link #unpackColumn}, but reads no codes, since all are valid. */
+  public static void validateColumn(ByteBuffer packed, int rowCount) {
+    if (isPlain(packed, rowCount)) {
+      return;
+    }
+    PackedReader reader = new PackedReader(packed);
+    if (readEncoding(reader, rowCount) == VALUES) {
+      reader.viewBlock(rowCount);
+    } else {
+      reader.readSignedVarint();
+      reader.viewBlock(rowCount - 1);
+    }
+    reader.requireEnd();
+  }
+
   /** Returns the {@code rowCount} values, as a view of {@code packed} if that is plain. */
   public static ByteBuffer unpackColumn(ByteBuffer packed, int rowCount) {
-    if (packed.remaining() == (long) rowCount * Long.BYTES) {
+    if (isPlain(packed, rowCount)) {
       return packed.slice().order(ByteOrder.LITTLE_ENDIAN);
     }
     PackedReader reader = new PackedReader(packed);
     ByteBuffer column =
         ByteBuffer.allocate(Math.multiplyExact(rowCount, Long.BYTES))
             .order(ByteOrder.LITTLE_ENDIAN);
-    if (reader.readCount("the integer encoding", Math.min(DIFFERENCES, rowCount)) == VALUES) {
+    if (readEncoding(reader, rowCount) == VALUES) {
       column.asLongBuffer().put(reader.readBlock(rowCount));
     } else {
       long value = reader.readSignedVarint();
@@ -62,5 +77,13 @@ public final class IntegerColumnCodec {
     }
     reader.requireEnd();
     return column.rewind();
+  }
+
+  private static boolean isPlain(ByteBuffer packed, int rowCount) {
+    return packed.remaining() == (long) rowCount * Long.BYTES;
+  }
+
+  private static int readEncoding(PackedReader reader, int rowCount) {
+    return reader.readCount("the integer encoding", Math.min(DIFFERENCES, rowCount));
   }
 }

@@ -6,12 +6,16 @@ import java.nio.ByteBuffer;
 public final class PackedText {
   public static final int MAX_ENTRY_BYTES = Character.MAX_VALUE;
 
+  private static final long NON_ASCII_BITS = 0x8080_8080_8080_8080L;
+
   private final PackedReader reader;
   private final int prefixLength;
   private final int prefixOffset;
   private final long[] suffixLengths;
   private final int[] suffixOffsets;
-  private final long[] entryIndexes;
+  private final int suffixBytes;
+  private final int rowCount;
+  private final CodeBlock entryIndexes;
 
   /**
    * This constructor and {@link #getEntryIndex} throw IllegalArgumentException on malformed input.
@@ -22,16 +26,19 @@ public final class PackedText {
 
   PackedText(PackedReader reader, int rowCount) {
     this.reader = reader;
+    this.rowCount = rowCount;
     prefixLength = reader.readCount("the prefix length", MAX_ENTRY_BYTES);
     prefixOffset = reader.skipBytes(prefixLength);
     suffixLengths = reader.readBlock(reader.readCount("the entry count", rowCount));
     suffixOffsets = new int[suffixLengths.length];
+    int firstSuffixOffset = reader.skipBytes(0);
     for (int entry = 0; entry < suffixLengths.length; entry++) {
       PackedReader.requireAtMost(
           "an entry length", suffixLengths[entry], MAX_ENTRY_BYTES - prefixLength);
       suffixOffsets[entry] = reader.skipBytes(suffixLengths[entry]);
     }
-    entryIndexes = reader.readBlock(rowCount);
+    suffixBytes = reader.skipBytes(0) - firstSuffixOffset;
+    entryIndexes = reader.viewBlock(rowCount);
     reader.requireEnd();
   }
 
@@ -44,15 +51,48 @@ public final class PackedText {
   }
 
   int getEntryIndex(int row, int entryCount) {
-    return PackedReader.requireAtMost("an index", entryIndexes[row], entryCount - 1);
+    return PackedReader.requireAtMost(
+        "an index", entryIndexes.base + entryIndexes.readCode(row), entryCount - 1);
+  }
+
+  /** Returns the size of the unpacked rows, and throws like {@link #getEntryIndex}. */
+  public long countRowBytes() {
+    long byteCount = (long) prefixLength * rowCount;
+    for (int row = 0; row < rowCount; row++) {
+      byteCount += suffixLengths[getEntryIndex(row)];
+    }
+    return byteCount;
+  }
+
+  /** Returns the length of the longest entry, whether or not a row uses it. */
+  public int findMaxEntryLength() {
+    int maxSuffixLength = 0;
+    for (long length : suffixLengths) {
+      maxSuffixLength = Math.max(maxSuffixLength, (int) length);
+    }
+    return prefixLength + maxSuffixLength;
+  }
+
+  /** Returns whether every entry is ASCII. */
+  public boolean isAscii() {
+    return isAscii(prefixOffset, prefixLength)
+        && (suffixOffsets.length == 0 || isAscii(suffixOffsets[0], suffixBytes));
+  }
+
+  private boolean isAscii(int offset, int length) {
+    long usedBits = 0;
+    int wordBytes = length & -Long.BYTES;
+    for (int index = 0; index < wordBytes; index += Long.BYTES) {
+      usedBits |= reader.getLong(offset + index);
+    }
+    byte[] tail = new byte[Long.BYTES];
+    reader.copyBytes(offset + wordBytes, tail, 0, length - wordBytes);
+    usedBits |= (long) PackedWriter.LONGS.get(tail, 0);
+    return (usedBits & NON_ASCII_BITS) == 0;
   }
 
   long countEntryBytes() {
-    long byteCount = (long) prefixLength * suffixLengths.length;
-    for (long length : suffixLengths) {
-      byteCount += length;
-    }
-    return byteCount;
+    return (long) prefixLength * suffixLengths.length + suffixBytes;
   }
 
   /**

@@ -2,6 +2,7 @@ package io.ecstream.protocol;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.ecstream.packing.ColumnReader;
 import io.ecstream.packing.FloatMatrix;
 import io.ecstream.packing.FloatMatrixCodec;
 import io.ecstream.packing.IndexedTextEncoder;
@@ -137,6 +138,13 @@ public final class EventPacker {
     return wrapBuffer(
         FloatMatrixCodec.unpackMatrix(packed.asReadOnlyByteBuffer(), rowCount, columnCount),
         packed);
+  }
+
+  /**
+   * Reads one packed or plain column into {@code values}, which has {@link ColumnReader#PADDING}.
+   */
+  public static void readColumn(ByteString column, int rowCount, double[] values) {
+    new FloatMatrix(ByteStrings.viewArray(column), rowCount, 1).readColumns().readColumn(values);
   }
 
   /** Unpacks one float64 column, or returns no bytes if it has none. */

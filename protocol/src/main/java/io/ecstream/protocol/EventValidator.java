@@ -3,11 +3,15 @@ package io.ecstream.protocol;
 import static io.ecstream.protocol.InvalidEventException.throwIfFaulty;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.packing.ColumnReader;
 import io.ecstream.packing.FloatMatrix;
+import io.ecstream.packing.IntegerColumnCodec;
+import io.ecstream.packing.PackedText;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.JobDescription;
 import io.ecstream.protocol.v1.PackedEvents;
 import java.nio.ByteBuffer;
+import java.util.function.DoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Checks events against a job. Thread-safe, and allocates nothing per valid event. */
@@ -48,16 +52,20 @@ public final class EventValidator {
     validateColumns(events);
   }
 
-  /** Like {@link #validateEvents}, for a packed request. Returns its events without features. */
-  public EventColumns validatePackedEvents(PackedEvents packed) {
+  /** Like {@link #validateEvents}, for a packed request. */
+  public EventTotals validatePackedEvents(PackedEvents packed) {
     validateEventCount(Integer.toUnsignedLong(packed.getEventCount()));
-    EventColumns events = EventPacker.unpackEvents(packed, 0, EventPacker.MAX_REQUEST_TEXT_BYTES);
-    FloatMatrix features = EventPacker.viewFeatures(packed, job.getFeaturesCount());
-    validateAllButFeatures(events);
-    if (features.exceedsMagnitude(safeMagnitude)) {
-      validateFeatures(events, features.unpackRows());
+    EventTotals totals = tryValidateWithoutUnpacking(packed);
+    if (totals == null) {
+      EventColumns events = unpackAllButFeatures(packed);
+      validateAllButFeatures(events);
+      totals = EventTotals.countEvents(events);
     }
-    return events;
+    FloatMatrix features = EventPacker.viewFeatures(packed, job.getFeaturesCount());
+    if (features.exceedsMagnitude(safeMagnitude)) {
+      validateFeatures(unpackAllButFeatures(packed), features.unpackRows());
+    }
+    return totals;
   }
 
   /**
@@ -121,6 +129,77 @@ public final class EventValidator {
       throw new InvalidEventException(
           0, stream, textId == null ? Long.toString(eventId) : textId, fault);
     }
+  }
+
+  /**
+   * Checks all but the features, and text only by its dictionary. Returns null if the unpacked
+   * events must decide, which also name the event and the column of a fault.
+   */
+  private @Nullable EventTotals tryValidateWithoutUnpacking(PackedEvents packed) {
+    int eventCount = packed.getEventCount();
+    try {
+      PackedText streams = new PackedText(ByteStrings.viewArray(packed.getStreams()), eventCount);
+      PackedText textIds =
+          packed.getTextIds().isEmpty()
+              ? null
+              : new PackedText(ByteStrings.viewArray(packed.getTextIds()), eventCount);
+      long streamBytes = streams.countRowBytes();
+      long textIdBytes = textIds == null ? 0 : textIds.countRowBytes();
+      IntegerColumnCodec.validateColumn(ByteStrings.viewArray(packed.getEventIds()), eventCount);
+      double[] values = new double[eventCount + ColumnReader.PADDING];
+      EventPacker.readColumn(packed.getLabels(), eventCount, values);
+      int labelledCount = 0;
+      boolean isValid = true;
+      for (int row = 0; row < eventCount; row++) {
+        isValid &= isLabelValid(values[row]);
+        labelledCount += Double.isNaN(values[row]) ? 0 : 1;
+      }
+      return isValid
+              && Math.max(streamBytes, textIdBytes) <= EventPacker.MAX_REQUEST_TEXT_BYTES
+              && TextValidator.areDictionariesValid(streams, textIds)
+              && (textIdBytes == 0 || areAllZero(packed.getEventIds(), eventCount))
+              && isColumnValid(
+                  packed.getSampleWeights(),
+                  eventCount,
+                  values,
+                  EventValidator::findSampleWeightFault)
+              && isColumnValid(
+                  packed.getServedPredictions(),
+                  eventCount,
+                  values,
+                  this::findServedPredictionFault)
+          ? new EventTotals(eventCount, labelledCount, (int) streamBytes, (int) textIdBytes)
+          : null;
+    } catch (IllegalArgumentException malformedColumn) {
+      return null;
+    }
+  }
+
+  private static EventColumns unpackAllButFeatures(PackedEvents packed) {
+    return EventPacker.unpackEvents(packed, 0, EventPacker.MAX_REQUEST_TEXT_BYTES);
+  }
+
+  private static boolean areAllZero(ByteString packedIds, int eventCount) {
+    ByteBuffer ids = Columns.viewColumn(EventPacker.unpackIntegers(packedIds, eventCount));
+    return ids.equals(ByteBuffer.allocate(ids.remaining()));
+  }
+
+  /** Checks an optional column, which it reads into {@code values}. */
+  private static boolean isColumnValid(
+      ByteString packed,
+      int eventCount,
+      double[] values,
+      DoubleFunction<@Nullable String> findFault) {
+    if (packed.isEmpty()) {
+      return true;
+    }
+    EventPacker.readColumn(packed, eventCount, values);
+    for (int row = 0; row < eventCount; row++) {
+      if (findFault.apply(values[row]) != null) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void validateAllButFeatures(EventColumns events) {
@@ -202,8 +281,13 @@ public final class EventValidator {
         : null;
   }
 
+  /** Does not branch on the label, which is unpredictable. A comparison with NaN is false. */
+  private boolean isLabelValid(double label) {
+    return !(isLogistic ? Math.abs(label * (label - 1)) > 0 : Math.abs(label) > Double.MAX_VALUE);
+  }
+
   private @Nullable String findLabelFault(double label) {
-    if (Double.isNaN(label) || (isLogistic ? label == 0 || label == 1 : Double.isFinite(label))) {
+    if (isLabelValid(label)) {
       return null;
     }
     return "label is %s, expected %s or none"

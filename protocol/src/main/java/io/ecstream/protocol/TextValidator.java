@@ -4,6 +4,7 @@ import static io.ecstream.protocol.InvalidEventException.throwIfFaulty;
 
 import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
+import io.ecstream.packing.PackedText;
 import io.ecstream.protocol.v1.EventColumns;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,14 @@ final class TextValidator {
       throwIfFaulty(
           events, row, findLengthFault(streamLengths.getChar(), eventIds.getLong(), textIdBytes));
     }
+  }
+
+  /** Returns true only if any pair of their entries is valid. Text outside ASCII gives false. */
+  static boolean areDictionariesValid(PackedText streams, @Nullable PackedText textIds) {
+    int maxTextIdBytes = textIds == null ? 0 : textIds.findMaxEntryLength();
+    return streams.findMaxEntryLength() + maxTextIdBytes <= MAX_TEXT_BYTES
+        && streams.isAscii()
+        && (textIds == null || textIds.isAscii());
   }
 
   /** Returns the fault in the text of one event, or null if it has none. */

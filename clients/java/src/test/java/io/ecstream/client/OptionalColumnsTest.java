@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.EventPacker;
+import io.ecstream.protocol.EventTotals;
 import io.ecstream.protocol.EventValidator;
 import io.ecstream.protocol.InvalidEventException;
 import io.ecstream.protocol.TextIdException;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.JobDescription;
+import io.ecstream.protocol.v1.PackedEvents;
 import io.ecstream.protocol.v1.ResultBatch;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -39,7 +41,7 @@ class OptionalColumnsTest {
       List<EventColumns> requests =
           Columns.splitEvents(buildColumns(events), random.nextInt(1, 40)).stream()
               .map(EventPacker::packEvents)
-              .map(validator::validatePackedEvents)
+              .map(this::validateAndUnpack)
               .toList();
       ResultBatch batch = createResults(Columns.concatenateEvents(requests));
 
@@ -100,6 +102,12 @@ class OptionalColumnsTest {
   private EventColumns buildColumns(List<Event> events) {
     events.forEach(builder::addEvent);
     return builder.takeColumns();
+  }
+
+  private EventColumns validateAndUnpack(PackedEvents packed) {
+    EventColumns events = EventPacker.unpackEvents(packed, 0, Integer.MAX_VALUE);
+    assertThat(validator.validatePackedEvents(packed)).isEqualTo(EventTotals.countEvents(events));
+    return events;
   }
 
   private static Event drawEvent(SplittableRandom random, double share) {

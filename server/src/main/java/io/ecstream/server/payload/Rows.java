@@ -113,7 +113,7 @@ public record Rows(
   public Rows selectLabelledRows() {
     int rowCount = features.getRowCount();
     double[] values = new double[rowCount + ColumnReader.PADDING];
-    viewColumn(labels).readColumns().readColumn(values);
+    EventPacker.readColumn(labels, rowCount, values);
     int[] indexes = new int[rowCount];
     int count = 0;
     for (int row = 0; row < rowCount; row++) {

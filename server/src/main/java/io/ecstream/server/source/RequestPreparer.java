@@ -8,6 +8,7 @@ import io.ecstream.config.Names;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.Cursors;
 import io.ecstream.protocol.EventPacker;
+import io.ecstream.protocol.EventTotals;
 import io.ecstream.protocol.EventValidator;
 import io.ecstream.protocol.InvalidEventException;
 import io.ecstream.protocol.v1.EventColumns;
@@ -135,46 +136,62 @@ public final class RequestPreparer {
   }
 
   private static ValidEvents validateEvents(ProduceRequest request, EventValidator validator) {
-    EventColumns events = request.getEvents();
     PackedEvents packed;
+    EventTotals totals;
+    int resultBytes;
     if (request.hasPackedEvents()) {
-      packed =
-          request.getPackedEvents().toBuilder()
-              .setUnknownFields(UnknownFieldSet.getDefaultInstance())
-              .build();
-      events = validator.validatePackedEvents(packed);
-      if (events.getTextIds().isEmpty()) {
-        // A sink takes the presence of the packed column to mean that some id is text.
-        packed = packed.toBuilder().clearTextIds().build();
-      }
-      if (exceedsResultCharge(packed, events)) {
-        packed =
-            EventPacker.packEvents(events).toBuilder().setFeatures(packed.getFeatures()).build();
-      }
+      packed = request.getPackedEvents();
+      totals = validator.validatePackedEvents(packed);
+      resultBytes =
+          countResultBytes(
+              totals, !packed.getTextIds().isEmpty(), !packed.getServedPredictions().isEmpty());
+      packed = removeUnusedBytes(packed, totals, resultBytes);
     } else {
+      EventColumns events = request.getEvents();
       validator.validateEvents(events);
       packed = EventPacker.packEvents(events);
+      totals = EventTotals.countEvents(events);
+      resultBytes =
+          countResultBytes(
+              totals,
+              !events.getTextIdLengths().isEmpty(),
+              !events.getServedPredictions().isEmpty());
     }
-
     ProducerRange.Builder range =
         createRange(request)
-            .setEventCount(Columns.countEvents(events))
-            .setLabelledCount(Columns.countLabelled(events))
-            .setResultBytes(countResultBytes(events));
+            .setEventCount(totals.eventCount())
+            .setLabelledCount(totals.labelledCount())
+            .setResultBytes(resultBytes);
     return new ValidEvents(range, packed);
   }
 
-  /** A sink stores the producer's columns, with any dictionary entries that no row uses. */
-  private static boolean exceedsResultCharge(PackedEvents packed, EventColumns events) {
-    return packed.getSerializedSize() - packed.getFeatures().size()
-        > countResultBytes(events) + MAX_PACKING_OVERHEAD_BYTES;
+  /** A sink stores the producer's columns, so they must not exceed the results' charge. */
+  private static PackedEvents removeUnusedBytes(
+      PackedEvents received, EventTotals totals, int resultBytes) {
+    PackedEvents.Builder builder =
+        received.toBuilder().setUnknownFields(UnknownFieldSet.getDefaultInstance());
+    if (totals.textIdBytes() == 0) {
+      // A sink takes the presence of the packed column to mean that some id is text.
+      builder.clearTextIds();
+    }
+    PackedEvents packed = builder.build();
+    if (packed.getSerializedSize() - packed.getFeatures().size()
+        <= resultBytes + MAX_PACKING_OVERHEAD_BYTES) {
+      return packed;
+    }
+    // Repacking drops the dictionary entries that no row uses.
+    return EventPacker.packEvents(EventPacker.unpackEvents(packed, 0, Integer.MAX_VALUE))
+        .toBuilder()
+        .setFeatures(packed.getFeatures())
+        .build();
   }
 
-  private static int countResultBytes(EventColumns events) {
-    return Columns.countEvents(events) * BacklogCharge.RESULT_BYTES_PER_EVENT
-        + events.getStreamNames().size()
-        + events.getTextIdLengths().size()
-        + events.getTextIds().size()
-        + events.getServedPredictions().size();
+  private static int countResultBytes(
+      EventTotals totals, boolean hasTextIdColumn, boolean hasServedPredictions) {
+    int eventBytes =
+        BacklogCharge.RESULT_BYTES_PER_EVENT
+            + (hasTextIdColumn ? Character.BYTES : 0)
+            + (hasServedPredictions ? Double.BYTES : 0);
+    return totals.eventCount() * eventBytes + totals.streamBytes() + totals.textIdBytes();
   }
 }

@@ -10,6 +10,8 @@ import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Loss;
 import io.ecstream.core.model.OptimizerSettings;
 import io.ecstream.protocol.EventPacker;
+import io.ecstream.protocol.InvalidEventException;
+import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.PackedEvents;
 import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.protocol.v1.ProduceResponse;
@@ -95,6 +97,7 @@ class PackedRequestTest {
       streams            | 00 01 feffffff0f00          | streams is malformed: an entry length
       streams            | 00 01 0000 0200             | streams is malformed: an index is 1
       streams            | 01 ff 01 0000 0000          | stream is not valid UTF-8
+      streams            | 00 01 1200 6161616161616161ff 0000 | stream is not valid UTF-8
       text_ids           | 01 c3 01 0000 0000          | event_id is not valid UTF-8
       text_ids           | 00 00 0000 0000             | text_ids is malformed: an index
       event_ids          | 02 0000                     | event_ids is malformed: the integer encoding
@@ -136,7 +139,7 @@ class PackedRequestTest {
   }
 
   @Test
-  void acceptsARandomColumnOnlyIfItUnpacks() {
+  void treatsARandomColumnLikeItsUnpackedForm() {
     SplittableRandom random = new SplittableRandom(1);
     List<FieldDescriptor> fields = PackedEvents.getDescriptor().getFields();
     int acceptedCount = 0;
@@ -145,11 +148,19 @@ class PackedRequestTest {
       byte[] column = ((ByteString) VALID_EVENTS.getField(field)).toByteArray();
       column[random.nextInt(column.length)] = (byte) random.nextInt(1 << random.nextInt(9));
       PackedEvents events = replaceColumn(field.getName(), ByteString.copyFrom(column));
-      if (prepareEvents(events).rejection() == null) {
-        acceptedCount++;
-        assertThat(EventPacker.unpackEvents(events, 2, 1 << 20).getFeatures().size())
-            .isEqualTo(8000);
+      PreparedRequest prepared = prepareEvents(events);
+      EventColumns unpacked;
+      try {
+        unpacked = EventPacker.unpackEvents(events, 2, 1 << 20);
+      } catch (InvalidEventException malformed) {
+        assertThat(prepared.rejection()).isNotNull();
+        continue;
       }
+      PreparedRequest expected =
+          preparer.prepareRequest(createRequest().setEvents(unpacked).build());
+      assertThat(prepared.rejection()).isEqualTo(expected.rejection());
+      assertThat(prepared.range()).isEqualTo(expected.range());
+      acceptedCount += prepared.rejection() == null ? 1 : 0;
     }
     assertThat(acceptedCount).isBetween(1, 1999);
   }
@@ -175,13 +186,11 @@ class PackedRequestTest {
   }
 
   private PreparedRequest prepareEvents(PackedEvents events) {
-    return preparer.prepareRequest(
-        ProduceRequest.newBuilder()
-            .setProducerId("p")
-            .setEpoch(1)
-            .setOwnerToken(1)
-            .setPackedEvents(events)
-            .build());
+    return preparer.prepareRequest(createRequest().setPackedEvents(events).build());
+  }
+
+  private static ProduceRequest.Builder createRequest() {
+    return ProduceRequest.newBuilder().setProducerId("p").setEpoch(1).setOwnerToken(1);
   }
 
   private static PackedEvents replaceColumn(String name, ByteString value) {
