@@ -16,6 +16,7 @@ import io.ecstream.server.consensus.Consensus;
 import io.ecstream.server.monitoring.ProcessMetrics;
 import io.ecstream.server.node.NodeMain;
 import io.ecstream.server.processor.ProcessorRole;
+import io.ecstream.server.restore.NodeRestorer;
 import io.ecstream.server.runtime.ProcessEnvironment;
 import io.ecstream.server.storage.FileDisk;
 import java.util.HashMap;
@@ -72,6 +73,7 @@ class ArchitectureTest {
           List.of("training", "membership"),
           List.of("controller", "holder", "scoring"),
           List.of("results", "admin"),
+          List.of("backup", "restore"),
           List.of("source", "sink"),
           List.of("api", "status"),
           List.of("monitoring"),
@@ -87,6 +89,7 @@ class ArchitectureTest {
     "io.ecstream.server.scoring..",
     "io.ecstream.server.results..",
     "io.ecstream.server.admin..",
+    "io.ecstream.server.backup..",
     "io.ecstream.server.sink..",
     "io.ecstream.server.status..",
     "io.ecstream.server.processor..",
@@ -140,16 +143,25 @@ class ArchitectureTest {
     checkDependencies(SERVER, dependencies);
   }
 
-  /** The launcher starts {@link NodeMain} and sizes a processor's heap; bench reads memory use. */
+  /**
+   * The launcher starts {@link NodeMain}, restores backups and sizes a processor's heap; bench
+   * reads memory use.
+   */
   @Test
-  void otherModulesUseOnlyThreeClassesOfTheServer() {
+  void otherModulesUseOnlyFourClassesOfTheServer() {
     noClasses()
         .that()
         .resideOutsideOfPackage(SERVER + "..")
         .should()
         .dependOnClassesThat(
             resideInAPackage(SERVER + "..")
-                .and(not(belongToAnyOf(NodeMain.class, ProcessorRole.class, ProcessMetrics.class))))
+                .and(
+                    not(
+                        belongToAnyOf(
+                            NodeMain.class,
+                            NodeRestorer.class,
+                            ProcessorRole.class,
+                            ProcessMetrics.class))))
         .check(CLASSES);
   }
 

@@ -52,7 +52,16 @@ public final class ClusterConfigFile {
    * @throws ConfigException if the file is unreadable or invalid
    */
   public static ClusterConfig read(Path file) {
-    YamlMapping root = YamlValue.read(file).asMapping(KEYS);
+    return parseConfig(YamlValue.read(file), file);
+  }
+
+  /** Like {@link #read}, as if {@code file} had the content {@code text}. */
+  public static ClusterConfig parseText(String text, Path file) {
+    return parseConfig(YamlValue.parseText(file.toString(), text), file);
+  }
+
+  private static ClusterConfig parseConfig(YamlValue document, Path file) {
+    YamlMapping root = document.asMapping(KEYS);
     YamlValue version = root.getRequired("format_version");
     if (version.asInt() != FORMAT_VERSION) {
       throw version.createError(

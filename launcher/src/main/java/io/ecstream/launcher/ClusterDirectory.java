@@ -12,7 +12,7 @@ import java.nio.file.Path;
  * tls/           certificates and keys
  * data/ID/       the data directory of each node
  * logs/ID.log    standard output and error of each node
- * run/           pid files and lock files, which a backup omits
+ * run/           pid files and lock files
  * </pre>
  */
 public record ClusterDirectory(Path path) {
@@ -27,6 +27,10 @@ public record ClusterDirectory(Path path) {
 
   public Path getConfigFile() {
     return path.resolve("cluster.yaml");
+  }
+
+  public Path getResizeFile() {
+    return path.resolve("resize.json");
   }
 
   public Path getTlsDirectory() {

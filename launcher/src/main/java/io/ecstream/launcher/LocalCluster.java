@@ -81,14 +81,21 @@ public final class LocalCluster {
 
   /** Returns a view that manages only the nodes whose address names {@code host}. */
   public LocalCluster selectHost(String host) {
-    List<LocalNode> hostNodes =
-        nodes.stream()
-            .filter(node -> node.config().getHost().equals(HostPort.stripBrackets(host)))
+    List<NodeConfig> hostNodes = listHostNodes(config, host, getConfigFile());
+    return new LocalCluster(
+        directory, config, getNodes(hostNodes.stream().map(NodeConfig::id).toList()));
+  }
+
+  /** Returns the nodes whose address names {@code host}, and throws if there is none. */
+  public static List<NodeConfig> listHostNodes(ClusterConfig config, String host, Path configFile) {
+    List<NodeConfig> hostNodes =
+        config.nodes().stream()
+            .filter(node -> node.getHost().equals(HostPort.stripBrackets(host)))
             .toList();
     if (hostNodes.isEmpty()) {
-      throw new ConfigException(getConfigFile() + " has no node on host '" + host + "'");
+      throw new ConfigException(configFile + " has no node on host '" + host + "'");
     }
-    return new LocalCluster(directory, config, hostNodes);
+    return hostNodes;
   }
 
   public ClusterConfig getConfig() {

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.ecstream.files.FileReplacement;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 
@@ -18,20 +17,17 @@ record PendingResize(ClusterDirectory directory) {
   record Steps(ResizeRequest request, List<String> addedIds) {}
 
   Optional<Steps> findSteps() throws IOException {
-    return Files.exists(getFile())
-        ? Optional.of(new ObjectMapper().readValue(getFile().toFile(), Steps.class))
+    return Files.exists(directory.getResizeFile())
+        ? Optional.of(new ObjectMapper().readValue(directory.getResizeFile().toFile(), Steps.class))
         : Optional.empty();
   }
 
   void saveSteps(Steps steps) throws IOException {
-    FileReplacement.replaceText(getFile(), new ObjectMapper().writeValueAsString(steps));
+    FileReplacement.replaceText(
+        directory.getResizeFile(), new ObjectMapper().writeValueAsString(steps));
   }
 
   void deleteSteps() throws IOException {
-    Files.deleteIfExists(getFile());
-  }
-
-  private Path getFile() {
-    return directory.path().resolve("resize.json");
+    Files.deleteIfExists(directory.getResizeFile());
   }
 }

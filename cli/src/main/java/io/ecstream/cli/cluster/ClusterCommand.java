@@ -5,12 +5,14 @@ import picocli.CommandLine.Command;
 /** Groups the commands that manage a cluster's processes. */
 @Command(
     name = "cluster",
-    description = "Start, inspect, resize and stop a cluster, or write its configuration.",
+    description = "Start, inspect, resize, back up and stop a cluster, or write its configuration.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       StartCommand.class,
       StatusCommand.class,
       ResizeCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       FinalizeUpgradeCommand.class,
       StopCommand.class,
       InitCommand.class,

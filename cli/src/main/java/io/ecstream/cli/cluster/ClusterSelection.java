@@ -1,7 +1,9 @@
 package io.ecstream.cli.cluster;
 
+import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.ConfigException;
 import io.ecstream.config.NodeConfig;
+import io.ecstream.launcher.ClusterDirectory;
 import io.ecstream.launcher.LocalCluster;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,6 +25,14 @@ final class ClusterSelection {
   LocalCluster openCluster() {
     LocalCluster cluster = LocalCluster.open(directory);
     return host == null ? cluster : cluster.selectHost(host);
+  }
+
+  /** Returns the nodes of {@code --host}, or else all, which must have loopback addresses. */
+  List<NodeConfig> selectLocalNodes(ClusterConfig config) {
+    requireLocalNodes(config.nodes());
+    return host == null
+        ? config.nodes()
+        : LocalCluster.listHostNodes(config, host, new ClusterDirectory(directory).getConfigFile());
   }
 
   /** Throws if there is no {@code --host}, and one of {@code nodes} has no loopback address. */

@@ -1,6 +1,12 @@
 package io.ecstream.server.api;
 
 import io.ecstream.protocol.v1.AdminGrpc;
+import io.ecstream.protocol.v1.BackupLeaseRequest;
+import io.ecstream.protocol.v1.BackupLeaseResponse;
+import io.ecstream.protocol.v1.BackupResults;
+import io.ecstream.protocol.v1.BackupResultsRequest;
+import io.ecstream.protocol.v1.BackupState;
+import io.ecstream.protocol.v1.BackupStateRequest;
 import io.ecstream.protocol.v1.ChangeMembersRequest;
 import io.ecstream.protocol.v1.ChangeResponse;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
@@ -34,6 +40,7 @@ import io.ecstream.server.admin.HistoryRequests;
 import io.ecstream.server.admin.MemberRequests;
 import io.ecstream.server.admin.SkipRequests;
 import io.ecstream.server.admin.UpgradeRequests;
+import io.ecstream.server.backup.BackupRequests;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.sink.SinkRequests;
 import io.ecstream.server.sink.SinkRole;
@@ -48,6 +55,7 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
   private final MemberRequests members;
   private final SkipRequests skips;
   private final UpgradeRequests upgrades;
+  private final BackupRequests backups;
 
   public AdminService(Environment environment, SinkRole sink) {
     this.environment = environment;
@@ -57,6 +65,7 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
     members = sink.getMemberRequests();
     skips = sink.getSkipRequests();
     upgrades = sink.getUpgradeRequests();
+    backups = sink.getBackupRequests();
   }
 
   @Override
@@ -161,5 +170,24 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
   public void finalizeUpgrade(
       FinalizeUpgradeRequest request, StreamObserver<FinalizeUpgradeResponse> observer) {
     GrpcResponder.forwardCall(environment, observer, upgrades::finalizeUpgrade);
+  }
+
+  @Override
+  public void updateBackupLease(
+      BackupLeaseRequest request, StreamObserver<BackupLeaseResponse> observer) {
+    GrpcResponder.forwardCall(
+        environment, observer, responder -> backups.updateLease(request, responder));
+  }
+
+  @Override
+  public void readBackupState(BackupStateRequest request, StreamObserver<BackupState> observer) {
+    GrpcResponder.forwardCall(environment, observer, backups::readState);
+  }
+
+  @Override
+  public void readBackupResults(
+      BackupResultsRequest request, StreamObserver<BackupResults> observer) {
+    GrpcResponder.forwardCall(
+        environment, observer, responder -> backups.readResults(request, responder));
   }
 }

@@ -98,14 +98,7 @@ final class HistoryGuard {
         || !interval.tryRestart(nowNanos)) {
       return;
     }
-    MetadataSnapshot nextMark =
-        MetadataSnapshot.newBuilder()
-            .setAppliedCount(state.getAppliedCount())
-            .setHistoryHash(state.getHistoryHash())
-            .addLineage(segment)
-            .setDefinition(
-                ClusterDefinition.newBuilder().setHistoryId(state.getDefinition().getHistoryId()))
-            .build();
+    MetadataSnapshot nextMark = createMark(state);
     isWriting = true;
     log.append(
         nextMark.toByteString(),
@@ -119,6 +112,16 @@ final class HistoryGuard {
             mark = nextMark;
           }
         });
+  }
+
+  static MetadataSnapshot createMark(MetadataState state) {
+    return MetadataSnapshot.newBuilder()
+        .setAppliedCount(state.getAppliedCount())
+        .setHistoryHash(state.getHistoryHash())
+        .addLineage(state.getLineage().getLastSegment())
+        .setDefinition(
+            ClusterDefinition.newBuilder().setHistoryId(state.getDefinition().getHistoryId()))
+        .build();
   }
 
   private LineageSegment getMarkedSegment() {

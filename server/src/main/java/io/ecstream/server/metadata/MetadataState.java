@@ -58,6 +58,7 @@ public final class MetadataState {
   private final Lineage lineage;
   private final SkipTable skips;
   private final VersionTable versions;
+  private final BackupLeases backupLeases;
 
   /** Its format_version is that of the first session; see {@link #getDefinition}. */
   private ClusterDefinition definition;
@@ -84,6 +85,7 @@ public final class MetadataState {
     lineage = new Lineage(snapshot);
     skips = new SkipTable(snapshot);
     versions = new VersionTable(snapshot, members);
+    backupLeases = new BackupLeases(snapshot, subscriptions);
     definition = snapshot.getDefinition();
     appliedCount = snapshot.getAppliedCount();
     historyHash = snapshot.getHistoryHash();
@@ -114,6 +116,7 @@ public final class MetadataState {
     lineage.writeSnapshot(snapshot);
     skips.writeSnapshot(snapshot);
     versions.writeSnapshot(snapshot);
+    backupLeases.writeSnapshot(snapshot);
     return snapshot.build();
   }
 
@@ -214,6 +217,10 @@ public final class MetadataState {
 
   public BatchOrder getOrder() {
     return order;
+  }
+
+  public BackupLeases getBackupLeases() {
+    return backupLeases;
   }
 
   public SkipTable getSkips() {
@@ -399,6 +406,8 @@ public final class MetadataState {
           skips.applyStep(command.getSkipInput(), order, subscriptions.getRetainedOffset());
       case OPEN_VERSION_CHECK -> versions.openCheck(command.getOpenVersionCheck());
       case FINALIZE_VERSION -> versions.finalizeVersion(command.getFinalizeVersion().getVersion());
+      case UPDATE_BACKUP_LEASE -> backupLeases.updateLease(command.getUpdateBackupLease());
+      case EXPIRE_BACKUP_LEASE -> backupLeases.expireLease(command.getExpireBackupLease());
       case READ_BARRIER -> Outcome.APPLIED;
       case KIND_NOT_SET ->
           throw new FatalNodeException(
@@ -426,6 +435,7 @@ public final class MetadataState {
       return Outcome.APPLIED;
     }
     sessions.recordSyncedOffset(sinkId, report);
+    backupLeases.endOversizedLeases();
     if (areResultsSafe(report.getCheckpoint().getNextOffset(), selectCopyRule(limits))) {
       modelHistory.recordCheckpoint(order.getCheckpoint(), report.getCheckpoint(), limits);
       order.advanceCheckpoint(report.getCheckpoint());

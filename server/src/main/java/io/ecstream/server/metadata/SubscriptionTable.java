@@ -30,6 +30,7 @@ public final class SubscriptionTable {
   private final RecentTokens creationTokens;
   private final PermanentTokens permanentTokens;
   private long retainedOffset;
+  private long leasedOffset = Long.MAX_VALUE;
   private long chargedBytes;
   private long batchCount;
 
@@ -76,7 +77,7 @@ public final class SubscriptionTable {
     snapshot.addAllResultSpans(spans).setRetainedOffset(retainedOffset);
   }
 
-  /** Returns the first offset that some subscription has not consumed. It never decreases. */
+  /** Returns the first offset that a subscription or a backup needs. It never decreases. */
   public long getRetainedOffset() {
     return retainedOffset;
   }
@@ -132,6 +133,29 @@ public final class SubscriptionTable {
 
   long getChargedBytes() {
     return chargedBytes;
+  }
+
+  /** Returns the first offset that some subscription has not consumed. */
+  long findConsumedOffset() {
+    return streamActive()
+        .mapToLong(SubscriptionState::getPosition)
+        .reduce(getEndOffset(), Math::min);
+  }
+
+  /** Returns the charge of the consumed results that are retained from {@code startOffset} on. */
+  long sumConsumedBytes(long startOffset) {
+    long consumedOffset = findConsumedOffset();
+    return spans.stream()
+        .takeWhile(span -> span.getEndOffset() <= consumedOffset)
+        .filter(span -> span.getEndOffset() > startOffset)
+        .mapToLong(ResultSpan::getChargedBytes)
+        .sum();
+  }
+
+  /** Retains the results from {@code offset} on for {@link BackupLeases}, even if consumed. */
+  void setLeasedOffset(long offset) {
+    leasedOffset = offset;
+    releaseConsumedResults();
   }
 
   /** Consumed results stop counting against the backlog bound in units of {@code minSpanBytes}. */
@@ -301,8 +325,7 @@ public final class SubscriptionTable {
   }
 
   private void releaseConsumedResults() {
-    retainedOffset =
-        streamActive().mapToLong(SubscriptionState::getPosition).reduce(getEndOffset(), Math::min);
+    retainedOffset = Math.min(leasedOffset, findConsumedOffset());
     while (!spans.isEmpty() && spans.getFirst().getEndOffset() <= retainedOffset) {
       ResultSpan released = spans.removeFirst();
       chargedBytes -= released.getChargedBytes();

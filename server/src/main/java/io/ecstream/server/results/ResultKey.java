@@ -20,7 +20,7 @@ public record ResultKey(long firstOffset, long endOffset, int sinkPair, int skip
     return new ResultKey(key.getLong(), key.getLong(), readOptionalInt(key), readOptionalInt(key));
   }
 
-  ByteString toBytes() {
+  public ByteString toBytes() {
     ByteBuffer key =
         ByteBuffer.allocate(2 * Long.BYTES + 2 * Integer.BYTES)
             .putLong(firstOffset)

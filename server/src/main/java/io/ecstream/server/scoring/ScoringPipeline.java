@@ -194,11 +194,12 @@ public final class ScoringPipeline {
    * Advances every stage, and returns the results that are next in order.
    *
    * @param order must not have released anything that this pipeline has not returned
+   * @param stopBatch no result from this micro-batch on is returned; a backup needs that checkpoint
    * @param hasCapacity false while the owner accepts no further results
    * @param mayRequest false while the other sink supplies what is missing here
    */
   public Optional<ResultShipment> poll(
-      BatchOrder order, boolean hasCapacity, boolean mayRequest, long nowNanos) {
+      BatchOrder order, long stopBatch, boolean hasCapacity, boolean mayRequest, long nowNanos) {
     updateHolders(order);
     if (nextBatch < order.getNextBatch()) {
       commitNanosByEndBatch.putIfAbsent(order.getNextBatch(), nowNanos);
@@ -209,7 +210,7 @@ public final class ScoringPipeline {
     chain.advanceChain();
     publisher.poll();
     decoder.startWorkers();
-    Optional<ResultShipment> finished = takeFinishedResults(order, nowNanos);
+    Optional<ResultShipment> finished = takeFinishedResults(order, stopBatch, nowNanos);
     undispatchedTasks.removeIf(task -> task.findAttempt() != null || task.isDiscarded());
     if (mayRequest) {
       startAttempts(nowNanos);
@@ -299,10 +300,13 @@ public final class ScoringPipeline {
         && entry.getSinkPair() == pairs.getNumber();
   }
 
-  private Optional<ResultShipment> takeFinishedResults(BatchOrder order, long nowNanos) {
+  private Optional<ResultShipment> takeFinishedResults(
+      BatchOrder order, long stopBatch, long nowNanos) {
     ResultShipment.Builder shipment = ResultShipment.newBuilder();
     BatchTask lastTask = null;
-    while (!window.isEmpty() && canReturnTask(window.firstEntry().getValue())) {
+    while (!window.isEmpty()
+        && window.firstEntry().getKey() < stopBatch
+        && canReturnTask(window.firstEntry().getValue())) {
       lastTask = window.pollFirstEntry().getValue();
       windowBytes -= lastTask.memoryBytes;
       checkpoints.recordFinishedTask(lastTask);

@@ -159,7 +159,8 @@ final class ResultProducer {
     }
   }
 
-  void poll(BatchOrder order, long nowNanos) {
+  /** This sink's own scoring advances the checkpoint at most to {@code stopBatch}. */
+  void poll(BatchOrder order, long stopBatch, long nowNanos) {
     adoptCheckpoints(order.getCheckpoint(), nowNanos);
     if (checkpoint.getNextBatch() >= order.getNextBatch() || !hasPolled) {
       ownProgressNanos = nowNanos;
@@ -173,7 +174,7 @@ final class ResultProducer {
     Optional<ResultShipment> finished =
         isSurveyOpen()
             ? Optional.empty()
-            : pipeline.poll(order, store.hasCapacity(), mayRequest, nowNanos);
+            : pipeline.poll(order, stopBatch, store.hasCapacity(), mayRequest, nowNanos);
     finished.ifPresent(shipment -> storeResults(shipment, nowNanos));
     credit.setPairCount(pair.countActivePairs());
     credit.setOrderStale(freshness.checkStale(nowNanos));

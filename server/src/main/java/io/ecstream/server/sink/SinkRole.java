@@ -11,6 +11,7 @@ import io.ecstream.server.admin.HistoryRequests;
 import io.ecstream.server.admin.MemberRequests;
 import io.ecstream.server.admin.SkipRequests;
 import io.ecstream.server.admin.UpgradeRequests;
+import io.ecstream.server.backup.BackupRequests;
 import io.ecstream.server.holder.InputLoss;
 import io.ecstream.server.holder.NodeServices;
 import io.ecstream.server.membership.ClusterView;
@@ -28,6 +29,7 @@ import io.ecstream.server.storage.RecordLog.StoredRecord;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.CopyReport;
 import io.ecstream.server.wire.NodeMessage;
+import io.grpc.Status;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ObjLongConsumer;
@@ -55,6 +57,7 @@ public final class SinkRole implements Role {
   private final MemberRequests memberRequests;
   private final SkipRequests skipRequests;
   private final UpgradeRequests upgradeRequests;
+  private final BackupRequests backupRequests;
 
   public SinkRole(Environment nodeEnvironment, ClusterConfig config, NodeStorage storage) {
     services = new NodeServices(nodeEnvironment, config, storage);
@@ -84,6 +87,8 @@ public final class SinkRole implements Role {
             environment, services.getReplica(), services.getView(), services.getLossDetector());
     skipRequests = new SkipRequests(environment, services.getReplica(), services.getLossDetector());
     upgradeRequests = new UpgradeRequests(environment, services.getReplica(), services.getView());
+    backupRequests =
+        new BackupRequests(environment, services.getReplica(), services.getView(), store);
     services.getSurveyResponder().addContributor(producer::describeProgress);
     services.getCopyReports().addContributor(this::describeCopies);
     services.getView().addListener(producer::replaceConfig);
@@ -116,6 +121,10 @@ public final class SinkRole implements Role {
 
   public UpgradeRequests getUpgradeRequests() {
     return upgradeRequests;
+  }
+
+  public BackupRequests getBackupRequests() {
+    return backupRequests;
   }
 
   public MetadataState getMetadata() {
@@ -179,12 +188,13 @@ public final class SinkRole implements Role {
     if (services.getReplica().isSessionOpen() && pair.isMember()) {
       store.setOffsetRange(pair.getStartOffset(), state.getOrder().getNextOffset());
       store.poll(state.getSubscriptions().getRetainedOffset(), nowNanos);
-      producer.poll(state.getOrder(), nowNanos);
+      producer.poll(state.getOrder(), backupRequests.getStopBatch(), nowNanos);
       Checkpoint checkpoint = producer.getCheckpoint();
       resultServer.pollFeeds(
           pair.getNumber(), canProduceResults(), checkpoint.getNextOffset(), nowNanos);
       historyRequests.poll(checkpoint);
-      findInputLoss().ifPresent(loss -> historyRequests.failWaitingCalls(loss.toStatus()));
+      backupRequests.poll(checkpoint, nowNanos);
+      findInputLoss().map(InputLoss::toStatus).ifPresent(this::failWaitingCalls);
       resultServer.repairGaps(
           pair.getNumber(),
           pair.getPeerId(),
@@ -224,6 +234,11 @@ public final class SinkRole implements Role {
           .setNextBatch(producer.getCheckpoint().getNextBatch())
           .setIsStalled(producer.isStalled(environment.getNanoTime()));
     }
+  }
+
+  private void failWaitingCalls(Status status) {
+    historyRequests.failWaitingCalls(status);
+    backupRequests.failWaitingCalls(status);
   }
 
   private Optional<InputLoss> findInputLoss() {

@@ -36,6 +36,10 @@ record LogLayout(
     return new LogLayout("history", limitSegmentBytes(256 << 10, diskBytes), 1, 1, 0);
   }
 
+  String formatFileName(long fileNumber) {
+    return name + "-" + fileNumber + ".segment";
+  }
+
   private static int limitSegmentBytes(int preferredBytes, long diskBytes) {
     // A file system without a size limit reports 0.
     long limitBytes = diskBytes == 0 ? preferredBytes : diskBytes / MIN_SEGMENTS_PER_DISK;

@@ -212,7 +212,7 @@ final class SegmentPool {
   }
 
   private Segment allocateSegment() {
-    return new Segment(layout.name() + "-" + nextFileNumber++ + ".segment", /* hasFile= */ false);
+    return new Segment(layout.formatFileName(nextFileNumber++), /* hasFile= */ false);
   }
 
   private void reclaimIfUnused(Segment segment) {

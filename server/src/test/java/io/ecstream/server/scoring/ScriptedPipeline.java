@@ -126,7 +126,7 @@ final class ScriptedPipeline {
       scheduler.runFor(Duration.ofMillis(1));
       config.nodes().forEach(node -> peers.recordMessage(node.id()));
       pipeline
-          .poll(order, true, !isPeerAhead, process.getNanoTime())
+          .poll(order, Long.MAX_VALUE, true, !isPeerAhead, process.getNanoTime())
           .ifPresent(this::verifyShipment);
     }
   }

@@ -142,6 +142,13 @@ final class Simulation {
     return simulation;
   }
 
+  /** Returns a run of {@link #createWithResizing} with a {@link BackupAdministrator}. */
+  static Simulation createWithBackups(long seed) {
+    Simulation simulation = createWithResizing(seed);
+    new BackupAdministrator(simulation.cluster).makeCalls();
+    return simulation;
+  }
+
   private Simulation(
       long seed, Function<RandomGenerator, Scenario> drawScenario, Workload.Variant variant) {
     this.seed = seed;

@@ -1,0 +1,93 @@
+package io.ecstream.launcher.backup;
+
+import static io.ecstream.launcher.backup.BackupHeader.HEADER_BYTES;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.hash.Hashing;
+import com.google.common.hash.HashingInputStream;
+import io.ecstream.protocol.v1.BackupManifest;
+import io.ecstream.protocol.v1.BackupResults;
+import java.io.BufferedInputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a backup file, after verifying all of it. {@link BackupHeader} has the layout. */
+final class BackupFileReader implements Closeable {
+  private static final int BUFFER_BYTES = 1 << 20;
+
+  private final InputStream body;
+  private final BackupManifest manifest;
+
+  /** Throws with the cause if {@code file} is truncated, damaged or of another format. */
+  BackupFileReader(Path file) throws IOException {
+    if (!Files.isRegularFile(file)) {
+      throw new IOException("the backup %s does not exist, or is no regular file".formatted(file));
+    }
+    // One descriptor, because a later backup may replace the file between the two passes.
+    FileChannel channel = FileChannel.open(file);
+    try {
+      verifyContent(channel, file);
+      body =
+          new BufferedInputStream(
+              Channels.newInputStream(channel.position(HEADER_BYTES)), BUFFER_BYTES);
+      manifest = BackupManifest.parseDelimitedFrom(body);
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    }
+  }
+
+  BackupManifest getManifest() {
+    return manifest;
+  }
+
+  /** Returns the results that no earlier iterator has returned. */
+  Iterator<BackupResults> iterateResults() {
+    return new AbstractIterator<>() {
+      @Override
+      protected @Nullable BackupResults computeNext() {
+        try {
+          BackupResults results = BackupResults.parseDelimitedFrom(body);
+          return results == null ? endOfData() : results;
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+    };
+  }
+
+  @Override
+  public void close() throws IOException {
+    body.close();
+  }
+
+  private static void verifyContent(FileChannel channel, Path file) throws IOException {
+    InputStream input = Channels.newInputStream(channel);
+    BackupHeader header = BackupHeader.parseHeader(input.readNBytes(HEADER_BYTES), file);
+    long expectedBytes = HEADER_BYTES + header.bodyBytes();
+    if (channel.size() != expectedBytes) {
+      throw new IOException(
+          "the backup %s is %s: it has %d bytes, but its header states %d"
+              .formatted(
+                  file,
+                  channel.size() < expectedBytes ? "truncated" : "damaged",
+                  channel.size(),
+                  expectedBytes));
+    }
+    HashingInputStream hashing = new HashingInputStream(Hashing.sha256(), input);
+    hashing.transferTo(OutputStream.nullOutputStream());
+    if (!hashing.hash().equals(header.bodyHash())) {
+      throw new IOException(
+          "the backup %s is damaged: its content does not match its SHA-256".formatted(file));
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.ecstream.launcher.backup;
+
+import com.google.common.hash.HashCode;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Arrays;
+
+/**
+ * The start of a backup file. Integers are big-endian.
+ *
+ * <pre>
+ *   0  magic           8   "ECBACKUP"
+ *   8  format version  4
+ *  12  body length     8
+ *  20  SHA-256        32   of the body
+ *  52  body: a BackupManifest, then any number of BackupResults, each after its varint length
+ * </pre>
+ */
+record BackupHeader(long bodyBytes, HashCode bodyHash) {
+  static final int HEADER_BYTES = 52;
+
+  private static final long MAGIC = 0x4543_4241_434b_5550L;
+  private static final int FORMAT_VERSION = 1;
+  private static final int VERSION_OFFSET = 8;
+  private static final int LENGTH_OFFSET = 12;
+  private static final int HASH_OFFSET = 20;
+
+  /** {@code bytes} are the first {@link #HEADER_BYTES} of a file, or all of a shorter one. */
+  static boolean hasMagic(byte[] bytes) {
+    return bytes.length >= VERSION_OFFSET && ByteBuffer.wrap(bytes).getLong() == MAGIC;
+  }
+
+  /** Takes the same bytes as {@link #hasMagic}, and names {@code file} in its errors. */
+  static BackupHeader parseHeader(byte[] bytes, Path file) throws IOException {
+    if (!hasMagic(bytes)) {
+      throw new IOException(
+          file + " is not a complete backup from 'ecstream cluster backup': it lacks the header");
+    }
+    if (bytes.length < HEADER_BYTES) {
+      throw new IOException(
+          "the backup %s is truncated: it has %d bytes".formatted(file, bytes.length));
+    }
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    if (buffer.getInt(VERSION_OFFSET) != FORMAT_VERSION) {
+      throw new IOException(
+          "the backup %s has format version %d, but this release reads version %d; restore it with the release that wrote it"
+              .formatted(file, buffer.getInt(VERSION_OFFSET), FORMAT_VERSION));
+    }
+    return new BackupHeader(
+        buffer.getLong(LENGTH_OFFSET),
+        HashCode.fromBytes(Arrays.copyOfRange(bytes, HASH_OFFSET, HEADER_BYTES)));
+  }
+
+  ByteBuffer toBytes() {
+    return ByteBuffer.allocate(HEADER_BYTES)
+        .putLong(MAGIC)
+        .putInt(FORMAT_VERSION)
+        .putLong(bodyBytes)
+        .put(bodyHash.asBytes())
+        .flip();
+  }
+}
