@@ -20,6 +20,7 @@ import picocli.CommandLine.Command;
       ReplaceHostCommand.class,
       DeclareLostCommand.class,
       SkipLostCommand.class,
-      CertificatesCommand.class
+      CertificatesCommand.class,
+      ClientCertificateCommand.class
     })
 public final class ClusterCommand {}

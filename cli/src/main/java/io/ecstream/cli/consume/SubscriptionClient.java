@@ -114,9 +114,10 @@ final class SubscriptionClient {
           .orElseThrow(
               () ->
                   new IllegalArgumentException(
-                      "subscription '%s' does not exist; pass one of %s with --subscription, or run 'ecstream subscription create'"
+                      "subscription '%s' does not exist%s; pass one of %s with --subscription, or run 'ecstream subscription create'"
                           .formatted(
                               name,
+                              config.tls() == null ? "" : ", or the certificate does not permit it",
                               subscriptions.stream()
                                   .map(Subscription::getName)
                                   .map(ControlCharacters::escapeText)

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
@@ -58,7 +59,8 @@ final class CertificateAuthority {
   }
 
   /** Returns a new credential, which a server can use on {@code hosts}, if there are any. */
-  Credential issueCredential(Identity identity, List<String> hosts) throws IOException {
+  Credential issueCredential(Identity identity, List<String> hosts, List<String> uris)
+      throws IOException {
     KeyPair keys = generateKeys();
     X509CertificateHolder issuer = parseCertificate(root.chain().getFirst());
     X500Name subject = buildSubject(identity.kind().toString(), identity.name());
@@ -76,9 +78,13 @@ final class CertificateAuthority {
                 false,
                 new BcX509ExtensionUtils()
                     .createAuthorityKeyIdentifier(issuer.getSubjectPublicKeyInfo()));
-    if (!hosts.isEmpty()) {
-      GeneralName[] names =
-          hosts.stream().map(CertificateAuthority::toGeneralName).toArray(GeneralName[]::new);
+    GeneralName[] names =
+        Stream.concat(
+                hosts.stream().map(CertificateAuthority::toGeneralName),
+                uris.stream()
+                    .map(uri -> new GeneralName(GeneralName.uniformResourceIdentifier, uri)))
+            .toArray(GeneralName[]::new);
+    if (names.length > 0) {
       builder.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
     }
     return new Credential(List.of(signCertificate(builder, root.key())), keys.getPrivate());

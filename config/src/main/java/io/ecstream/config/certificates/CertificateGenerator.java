@@ -13,10 +13,13 @@ import java.security.cert.CertificateException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Fills the {@code tls_directory} of a cluster. */
 public final class CertificateGenerator {
+  private static final Pattern LIMITED_NAME_PATTERN = Pattern.compile("[A-Za-z0-9._-]{1,64}");
+
   private CertificateGenerator() {}
 
   /**
@@ -35,10 +38,7 @@ public final class CertificateGenerator {
    * reissuedIds}.
    */
   public static void writeCertificates(ClusterConfig config, List<String> reissuedIds) {
-    Path directory = config.tlsDirectory();
-    if (directory == null) {
-      throw new ConfigException("cannot write certificates: tls_directory is not set");
-    }
+    Path directory = getTlsDirectory(config);
     boolean canSign = Files.exists(TlsFiles.locate(directory, TlsFiles.AUTHORITY_NAME).keyFile());
     Map<Identity, List<String>> missingIdentities = listIdentitiesWithHosts(config);
     missingIdentities
@@ -56,10 +56,12 @@ public final class CertificateGenerator {
     }
     try {
       Files.createDirectories(directory);
+      createAuthorityIfAbsent(directory, config.clusterId());
       CertificateAuthority authority =
-          openAuthority(directory, config.clusterId(), missingIdentities);
+          openAuthority(directory, formatCertificates(missingIdentities));
       for (Map.Entry<Identity, List<String>> entry : missingIdentities.entrySet()) {
-        Credential credential = authority.issueCredential(entry.getKey(), entry.getValue());
+        Credential credential =
+            authority.issueCredential(entry.getKey(), entry.getValue(), List.of());
         TlsFiles files = TlsFiles.locate(directory, entry.getKey().name());
         // An interruption must not leave the old certificate beside the new key.
         Files.deleteIfExists(files.certificateFile());
@@ -68,6 +70,46 @@ public final class CertificateGenerator {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write certificates to " + directory + ": " + e, e);
     }
+  }
+
+  /**
+   * Fills {@code outputDirectory} like the {@code tls_directory} of a client's machine, with a
+   * certificate that is limited to {@code scope}.
+   */
+  public static void writeLimitedCertificate(
+      ClusterConfig config, String name, ClientScope scope, Path outputDirectory) {
+    if (!LIMITED_NAME_PATTERN.matcher(name).matches()) {
+      throw new ConfigException(
+          "the certificate's name is '%s', expected 1 to 64 letters, digits, '.', '_' or '-'"
+              .formatted(name));
+    }
+    List<String> uris = scope.encodeUris();
+    Path directory = getTlsDirectory(config);
+    TlsFiles files = TlsFiles.locate(outputDirectory, Identity.CLIENT.name());
+    try {
+      Credential credential =
+          openAuthority(directory, "a certificate with OU=limited and the URIs " + uris)
+              .issueCredential(new Identity(Identity.Kind.LIMITED, name), List.of(), uris);
+      Files.createDirectories(outputDirectory);
+      try (DirectoryStream<Path> existingFiles = Files.newDirectoryStream(outputDirectory)) {
+        if (existingFiles.iterator().hasNext()) {
+          throw new ConfigException(outputDirectory + " is not empty; name a new directory");
+        }
+      }
+      Files.copy(TlsFiles.locate(directory, name).authorityFile(), files.authorityFile());
+      credential.write(files);
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "cannot write a certificate to " + outputDirectory + ": " + e, e);
+    }
+  }
+
+  private static Path getTlsDirectory(ClusterConfig config) {
+    Path directory = config.tlsDirectory();
+    if (directory == null) {
+      throw new ConfigException("cannot write certificates: tls_directory is not set");
+    }
+    return directory;
   }
 
   /** A full disk or a power loss can leave an empty file, which counts as missing. */
@@ -90,19 +132,23 @@ public final class CertificateGenerator {
     return identities;
   }
 
-  private static CertificateAuthority openAuthority(
-      Path directory, String clusterId, Map<Identity, List<String>> missingIdentities)
-      throws IOException {
+  private static void createAuthorityIfAbsent(Path directory, String clusterId) throws IOException {
     TlsFiles files = TlsFiles.locate(directory, TlsFiles.AUTHORITY_NAME);
     if (!hasContent(files.certificateFile())) {
       requireNoCredentials(directory, files);
       CertificateAuthority.createRootCredential(clusterId).write(files);
-    } else if (!Files.exists(files.keyFile())) {
+    }
+  }
+
+  /** {@code description} names the certificates that are to be issued. */
+  private static CertificateAuthority openAuthority(Path directory, String description) {
+    TlsFiles files = TlsFiles.locate(directory, TlsFiles.AUTHORITY_NAME);
+    if (!Files.exists(files.keyFile())) {
       throw new ConfigException(
           "cannot sign new certificates without "
               + files.keyFile()
               + ": restore it, run this command on the machine that has it, or let your own authority issue "
-              + formatCertificates(missingIdentities));
+              + description);
     }
     Credential root = Credential.readVerifiedPair(files);
     try {

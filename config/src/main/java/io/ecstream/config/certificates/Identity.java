@@ -21,6 +21,8 @@ public record Identity(Kind kind, String name) {
   public enum Kind {
     NODE,
     CLIENT,
+    /** A client with a {@link ClientScope}. */
+    LIMITED,
     ADMIN;
 
     @Override
@@ -35,8 +37,12 @@ public record Identity(Kind kind, String name) {
 
   /** Returns the identity of the peer of {@code session}, or empty if it has none. */
   public static Optional<Identity> fromSession(SSLSession session) {
+    return findPeerCertificate(session).flatMap(Identity::fromCertificate);
+  }
+
+  public static Optional<X509Certificate> findPeerCertificate(SSLSession session) {
     try {
-      return fromCertificate((X509Certificate) session.getPeerCertificates()[0]);
+      return Optional.of((X509Certificate) session.getPeerCertificates()[0]);
     } catch (SSLPeerUnverifiedException e) {
       return Optional.empty();
     }

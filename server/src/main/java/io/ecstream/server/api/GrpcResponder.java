@@ -18,6 +18,14 @@ record GrpcResponder<T>(ServerCallStreamObserver<T> observer) implements Respond
     environment.execute(() -> handler.accept(new GrpcResponder<>(call)));
   }
 
+  /** Returns false, and ends the call, unless {@code permission} is OK. */
+  static boolean admitCall(Status permission, StreamObserver<?> observer) {
+    if (!permission.isOk()) {
+      observer.onError(permission.asRuntimeException());
+    }
+    return permission.isOk();
+  }
+
   @Override
   public void respond(T response) {
     observer.onNext(response);

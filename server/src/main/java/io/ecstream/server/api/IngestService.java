@@ -8,6 +8,7 @@ import io.ecstream.protocol.v1.OpenProducerResponse;
 import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.security.Caller;
 import io.ecstream.server.source.SourceRole;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -41,8 +42,11 @@ public final class IngestService extends IngestGrpc.IngestImplBase {
   @Override
   public void openProducer(
       OpenProducerRequest request, StreamObserver<OpenProducerResponse> observer) {
-    GrpcResponder.forwardCall(
-        environment, observer, responder -> source.openProducer(request, responder));
+    if (GrpcResponder.admitCall(
+        Caller.getCurrent().checkProducer(request.getProducerId()), observer)) {
+      GrpcResponder.forwardCall(
+          environment, observer, responder -> source.openProducer(request, responder));
+    }
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.ecstream.protocol.v1.SubscribeResponse;
 import io.ecstream.protocol.v1.Subscription;
 import io.ecstream.server.admin.MemberRequests;
 import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.security.Caller;
 import io.ecstream.server.sink.ClientConnection;
 import io.ecstream.server.sink.SinkRequests;
 import io.ecstream.server.sink.SinkRole;
@@ -39,6 +40,9 @@ public final class ResultsService extends ResultsGrpc.ResultsImplBase {
 
   @Override
   public void subscribe(SubscribeRequest request, StreamObserver<SubscribeResponse> observer) {
+    if (!admitSubscription(request.getSubscription(), observer)) {
+      return;
+    }
     // The empty task makes the role poll, which sends more results.
     GrpcResponseStream<SubscribeResponse> stream =
         new GrpcResponseStream<>(
@@ -51,6 +55,9 @@ public final class ResultsService extends ResultsGrpc.ResultsImplBase {
 
   @Override
   public void commitPosition(CommitPositionRequest request, StreamObserver<Subscription> observer) {
+    if (!admitSubscription(request.getSubscription(), observer)) {
+      return;
+    }
     ClientConnection connection = ConnectionTracker.getConnection();
     GrpcResponder.forwardCall(
         environment,
@@ -61,11 +68,32 @@ public final class ResultsService extends ResultsGrpc.ResultsImplBase {
   @Override
   public void listSubscriptions(
       ListSubscriptionsRequest request, StreamObserver<ListSubscriptionsResponse> observer) {
-    GrpcResponder.forwardCall(environment, observer, requests::listSubscriptions);
+    Caller caller = Caller.getCurrent();
+    GrpcResponder.forwardCall(
+        environment,
+        observer,
+        responder ->
+            requests.listSubscriptions(
+                responder.convertResponse(listing -> filterSubscriptions(listing, caller))));
   }
 
   @Override
   public void listSinks(ListSinksRequest request, StreamObserver<ActiveNodes> observer) {
     GrpcResponder.forwardCall(environment, observer, members::listSinks);
+  }
+
+  private static boolean admitSubscription(String name, StreamObserver<?> observer) {
+    return GrpcResponder.admitCall(Caller.getCurrent().checkSubscription(name), observer);
+  }
+
+  private static ListSubscriptionsResponse filterSubscriptions(
+      ListSubscriptionsResponse listing, Caller caller) {
+    return listing.toBuilder()
+        .clearSubscriptions()
+        .addAllSubscriptions(
+            listing.getSubscriptionsList().stream()
+                .filter(subscription -> caller.permitsSubscription(subscription.getName()))
+                .toList())
+        .build();
   }
 }

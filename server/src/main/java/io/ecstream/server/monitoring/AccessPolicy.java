@@ -11,6 +11,11 @@ import java.util.function.Predicate;
  */
 public record AccessPolicy(String target, Predicate<String> isRemoved) {
   boolean admitsIdentity(Identity identity) {
-    return identity.kind() != Identity.Kind.NODE || !isRemoved.test(identity.name());
+    return switch (identity.kind()) {
+      case NODE -> !isRemoved.test(identity.name());
+      case CLIENT, ADMIN -> true;
+      // The metrics name every subscription.
+      case LIMITED -> false;
+    };
   }
 }

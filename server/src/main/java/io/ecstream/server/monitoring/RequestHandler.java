@@ -96,7 +96,7 @@ final class RequestHandler extends SimpleChannelInboundHandler<HttpObject> {
               HttpResponseStatus.FORBIDDEN,
               "every path except "
                   + String.join(" and ", PROBE_PATHS)
-                  + " requires a client certificate, and not that of a removed node"));
+                  + " requires a client certificate, and not a limited one or that of a removed node"));
     }
     String target = request.headers().get(TargetHeader.NAME);
     if (target != null && !target.equals(policy.target())) {
