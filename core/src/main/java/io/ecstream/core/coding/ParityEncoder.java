@@ -49,8 +49,7 @@ final class ParityEncoder {
     }
     for (int column = 0; column < columns.getColumnCount(); column++) {
       ColumnGrid grid = writeGrid(column, columns.readBoundedColumn(values));
-      fillMissingRows(0);
-      int entryCount = dictionary.findEntries(values, rowCount);
+      int entryCount = findEntries(columns, grid);
       if (entryCount > 0 && entryCount < stripeCount) {
         writeDictionaryColumn(entryCount);
       } else {
@@ -58,6 +57,16 @@ final class ParityEncoder {
       }
     }
     return Arrays.stream(writers).map(PackedWriter::toBuffer).toList();
+  }
+
+  /** Does {@link ColumnDictionary#findEntries}, without a scan for a flag that has no exception. */
+  private int findEntries(StandardizedColumns columns, ColumnGrid grid) {
+    double[] entries = dictionary.entries;
+    return columns.tryReadFlagValues(entries)
+            && grid.containsValue(entries[0])
+            && grid.containsValue(entries[1])
+        ? 2
+        : dictionary.findEntries(values, rowCount);
   }
 
   private void resetScratch(int rowCount) {
@@ -120,6 +129,7 @@ final class ParityEncoder {
   }
 
   private void writeGridColumn(ColumnGrid grid) {
+    fillMissingRows(0);
     for (int parity = 0; parity < writers.length; parity++) {
       grid.combineLimbs(values, firstRows, coefficients[parity], stripeCount, highSums, lowSums);
       writers[parity].writeByte(0);

@@ -3,7 +3,6 @@ package io.ecstream.core.numeric;
 import io.ecstream.packing.CodeBlock;
 import io.ecstream.packing.PackedReader;
 import io.ecstream.packing.PackedWriter;
-import java.util.Arrays;
 
 /**
  * One digit of each of several fixed-point integers, below 2^53 in magnitude:
@@ -21,9 +20,11 @@ public final class DigitPlanes {
     boolean usesVectors = KernelSelection.HAS_VECTORS && count > 0;
     long transitions;
     if (usesVectors) {
-      int length = Kernels.alignLength(count);
-      Arrays.fill(digits, count, length, 0);
-      transitions = VectorEncoder.findBitTransitions(digits, length);
+      // A constant number of stores is cheaper than a call of Arrays.fill.
+      for (int index = 0; index < Kernels.ALIGNMENT - 1; index++) {
+        digits[count + index] = 0;
+      }
+      transitions = VectorEncoder.findBitTransitions(digits, Kernels.alignLength(count));
     } else {
       transitions = findBitTransitions(digits, count);
     }

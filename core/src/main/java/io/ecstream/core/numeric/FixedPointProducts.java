@@ -37,8 +37,8 @@ public final class FixedPointProducts {
       return false;
     }
     rowCount = terms.getRowCount();
-    if (digits[0].length <= Kernels.alignLength(rowCount)) {
-      digits = new long[DIGIT_COUNT][Kernels.alignLength(rowCount) + 1];
+    if (digits[0].length < rowCount + Kernels.ALIGNMENT) {
+      digits = new long[DIGIT_COUNT][rowCount + Kernels.ALIGNMENT];
     }
     for (int digit = 0; digit < DIGIT_COUNT; digit++) {
       shifters[digit] =

@@ -95,6 +95,21 @@ public final class StandardizedColumns extends ColumnReader {
         : ValueRange.measureValues(values, getRowCount());
   }
 
+  /**
+   * Returns whether the column that was read last has codes of one bit, and if so writes their two
+   * values, which may be equal, to {@code entries}.
+   */
+  public boolean tryReadFlagValues(double[] entries) {
+    if (plainColumns != null || column.getBlock().getWidth() != 1) {
+      return false;
+    }
+    for (int code = 0; code < 2; code++) {
+      entries[code] =
+          standardizeCode(column, code, offsets[nextColumn - 1], scales[nextColumn - 1]);
+    }
+    return true;
+  }
+
   private void decodeColumn(double offset, double scale, double[] values) {
     int rowCount = getRowCount();
     if (entries.length == 0) {

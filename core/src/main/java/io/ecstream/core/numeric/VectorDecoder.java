@@ -36,6 +36,8 @@ final class VectorDecoder {
   /** For each width and each code of a group: the index of its first bit in its first byte. */
   private static final long[] BIT_INDEXES = new long[WIDTH_COUNT * GROUP_SIZE];
 
+  private static final long[] FLAG_BITS = {1, 2, 4, 8, 16, 32, 64, 128};
+
   static {
     for (int index = 0; index < BIT_INDEXES.length; index++) {
       int width = index / GROUP_SIZE;
@@ -102,12 +104,32 @@ final class VectorDecoder {
     long firstBits = Double.doubleToRawLongBits(standardizeCode(column, 0, offset, scale));
     long secondBits = Double.doubleToRawLongBits(standardizeCode(column, 1, offset, scale));
     CodeBlock block = column.getBlock();
-    if (column.isDecimal()) {
+    if (block.getWidth() == 1) {
+      decodeFlags(block, firstBits, secondBits, values, length);
+    } else if (column.isDecimal()) {
       decodeDecimals(
           block, firstBits, secondBits, column.getDivisor(), offset, scale, values, length);
     } else {
       decodeBinaries(
           block, firstBits, secondBits, column.getShift(), offset, scale, values, length);
+    }
+  }
+
+  /** Decodes codes of one bit, which need no arithmetic. */
+  static void decodeFlags(
+      CodeBlock block, long firstBits, long secondBits, double[] values, int length) {
+    byte[] bytes = block.getBytes();
+    int offset = block.getOffset();
+    LongVector firstEntry = LongVector.broadcast(LONGS, firstBits);
+    LongVector secondEntry = LongVector.broadcast(LONGS, secondBits);
+    for (int firstCode = 0; firstCode < GROUP_SIZE; firstCode += LANE_COUNT) {
+      LongVector laneBits = LongVector.fromArray(LONGS, FLAG_BITS, firstCode);
+      for (int group = 0; group < length / GROUP_SIZE; group++) {
+        secondEntry
+            .blend(firstEntry, laneBits.and(bytes[offset + group]).eq(0))
+            .reinterpretAsDoubles()
+            .intoArray(values, group * GROUP_SIZE + firstCode);
+      }
     }
   }
 

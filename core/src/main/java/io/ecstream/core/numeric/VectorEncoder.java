@@ -1,7 +1,6 @@
 package io.ecstream.core.numeric;
 
 import io.ecstream.packing.PackedWriter;
-import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
@@ -57,6 +56,7 @@ final class VectorEncoder {
     return LongVector.zero(LONGS).or(transitions).reduceLanes(VectorOperators.OR);
   }
 
+  /** {@code values} has one element more than the aligned {@code count}. */
   static void writeSignedBlock(
       long[] values, int count, int shift, int width, PackedWriter writer) {
     if (width < MIN_WIDTH) {
@@ -65,10 +65,11 @@ final class VectorEncoder {
     }
     int length = Kernels.alignLength(count);
     long base = -1L << (width - 1 + shift);
-    // Gives the padding the code 0.
-    Arrays.fill(values, count, length + 1, base);
     int offset = writer.appendCodeSpace(count, width, SPARE_BYTES);
     writeCodes(values, length, base, shift, width, writer.getArray(), offset);
+    // Clears the bits of the last byte that belong to no code.
+    long bitCount = (long) count * width;
+    writer.getArray()[offset + (int) (bitCount >>> 3)] &= (byte) ((1 << (bitCount & 7)) - 1);
   }
 
   /** Overwrites up to {@link #SPARE_BYTES} after the codes. */

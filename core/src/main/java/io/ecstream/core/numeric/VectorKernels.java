@@ -11,7 +11,6 @@ import static io.ecstream.core.numeric.KernelConstants.LOG2_E;
 import static io.ecstream.core.numeric.KernelConstants.LOW_GRID_SHIFTER;
 import static io.ecstream.core.numeric.KernelConstants.MIN_EXP_ARGUMENT;
 
-import java.util.Arrays;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
@@ -219,19 +218,18 @@ final class VectorKernels implements Kernels {
       double[] highs,
       double[] lows) {
     DoubleVector shifters = DoubleVector.broadcast(DOUBLES, shifter);
-    Arrays.fill(highs, 0, length, 0);
-    Arrays.fill(lows, 0, length, 0);
-    for (int column = 0; column < columns.length; column++) {
-      double[] values = columns[column];
-      DoubleVector weight = DoubleVector.broadcast(DOUBLES, weights[column]);
-      for (int row = 0; row < length; row += LANE_COUNT) {
-        DoubleVector value = DoubleVector.fromArray(DOUBLES, values, firstRow + row);
+    for (int row = 0; row < length; row += LANE_COUNT) {
+      DoubleVector high = DoubleVector.zero(DOUBLES);
+      DoubleVector low = DoubleVector.zero(DOUBLES);
+      for (int column = 0; column < columns.length; column++) {
+        DoubleVector weight = DoubleVector.broadcast(DOUBLES, weights[column]);
+        DoubleVector value = DoubleVector.fromArray(DOUBLES, columns[column], firstRow + row);
         DoubleVector negatedPart = shifters.sub(value.fma(weight, shifters));
-        DoubleVector.fromArray(DOUBLES, highs, row).sub(negatedPart).intoArray(highs, row);
-        DoubleVector.fromArray(DOUBLES, lows, row)
-            .add(value.fma(weight, negatedPart))
-            .intoArray(lows, row);
+        high = negatedPart.add(high);
+        low = value.fma(weight, negatedPart).add(low);
       }
+      DoubleVector.zero(DOUBLES).sub(high).intoArray(highs, row);
+      DoubleVector.zero(DOUBLES).add(low).intoArray(lows, row);
     }
   }
 

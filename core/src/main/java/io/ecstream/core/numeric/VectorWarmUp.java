@@ -75,6 +75,7 @@ public final class VectorWarmUp {
     List<IntConsumer> probes = new ArrayList<>();
     probes.add(length -> VectorDecoder.decodeDecimals(block, 0, 0, 1, 0, 1, values, length));
     probes.add(length -> VectorDecoder.decodeBinaries(block, 0, 0, 1, 0, 1, values, length));
+    probes.add(length -> VectorDecoder.decodeFlags(block, 0, 0, values, length));
     probes.add(length -> VectorDecoder.decodeIntegers(block, 1, values, length));
     probes.add(length -> VectorProducts.measureProducts(resizedTerms.apply(length)));
     probes.add(length -> VectorProducts.sumProducts(resizedTerms.apply(length), values, digits));
