@@ -44,10 +44,14 @@ public final class FixedPointProducts {
       shifters[digit] =
           Float64.INTEGER_SHIFTER * Float64.computePowerOfTwo(lowestExponent + digit * digitBits);
     }
-    if (usesVectors && rowCount > 0) {
+    boolean needsAllBins = terms.lowestBitExponent < lowestExponent + digitBits;
+    if (!usesVectors || rowCount == 0) {
+      sumProducts(terms, needsAllBins);
+    } else if (needsAllBins || !terms.hasOnlyNormalFactors) {
       VectorProducts.sumProducts(terms, shifters, digits);
     } else {
-      sumProducts(terms);
+      // The ulp of a rounded product is at least 52 bits above the lowest bit, and so in bin 2.
+      VectorProducts.sumNarrowProducts(terms, shifters, digits);
     }
     return true;
   }
@@ -80,14 +84,13 @@ public final class FixedPointProducts {
         && terms.lowestBitExponent >= lowestExponent;
   }
 
-  private void sumProducts(TermMatrix terms) {
+  private void sumProducts(TermMatrix terms, boolean needsAllBins) {
     if (bins[0].length < rowCount) {
       bins = new double[DIGIT_COUNT][rowCount];
     }
     for (int digit = 0; digit < DIGIT_COUNT; digit++) {
       Arrays.fill(bins[digit], 0, rowCount, shifters[digit]);
     }
-    boolean needsAllBins = terms.lowestBitExponent < lowestExponent + digitBits;
     for (int column = 0; column < terms.columnCount; column++) {
       if (needsAllBins) {
         addToAllBins(terms.columns[column], terms.weights[column]);

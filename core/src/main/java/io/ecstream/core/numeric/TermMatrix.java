@@ -8,6 +8,9 @@ import java.util.Arrays;
  * of those products. One thread's scratch space: not thread-safe.
  */
 public final class TermMatrix {
+  /** The product of a smaller weight and a subnormal value is below every fixed-point grid. */
+  private static final double MAX_WEIGHT = 0x1p100;
+
   double[][] columns = {};
   double[] weights = {};
   int columnCount;
@@ -17,6 +20,9 @@ public final class TermMatrix {
 
   /** Every exact product is a multiple of 2^lowestBitExponent. */
   int lowestBitExponent;
+
+  /** Whether {@link #lowestBitExponent} allows for 53 bits in each factor of a fixed-point sum. */
+  boolean hasOnlyNormalFactors;
 
   private int rowCount;
   private int rowCapacity;
@@ -30,6 +36,7 @@ public final class TermMatrix {
     }
     this.rowCount = rowCount;
     this.columnCount = columnCount;
+    hasOnlyNormalFactors = false;
     magnitudeSum = 0;
     lowestBitExponent = Integer.MAX_VALUE;
   }
@@ -58,7 +65,10 @@ public final class TermMatrix {
   void readColumns(ColumnReader source, double[] coefficients, boolean usesVectors) {
     resizeMatrix(source.getRowCount(), source.getColumnCount());
     System.arraycopy(coefficients, 0, weights, 0, columnCount);
+    hasOnlyNormalFactors = true;
     for (int column = 0; column < columnCount; column++) {
+      double weight = Math.abs(weights[column]);
+      hasOnlyNormalFactors &= weight == 0 || (weight >= Double.MIN_NORMAL && weight < MAX_WEIGHT);
       source.readColumn(columns[column]);
       clearPadding(columns[column], rowCount);
     }

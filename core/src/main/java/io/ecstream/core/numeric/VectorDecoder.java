@@ -4,6 +4,7 @@ import static io.ecstream.core.numeric.StandardizedColumns.standardizeCode;
 
 import io.ecstream.packing.CodeBlock;
 import io.ecstream.packing.PackedColumn;
+import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.LongVector;
@@ -100,19 +101,32 @@ final class VectorDecoder {
   /** Sets {@code values} to the standardized column. */
   static void decodeColumn(
       PackedColumn column, double offset, double scale, double[] values, int length) {
-    // The kernels replace the codes 0 and 1 whatever the size of the table.
-    long firstBits = Double.doubleToRawLongBits(standardizeCode(column, 0, offset, scale));
-    long secondBits = Double.doubleToRawLongBits(standardizeCode(column, 1, offset, scale));
     CodeBlock block = column.getBlock();
-    if (block.getWidth() == 1) {
-      decodeFlags(block, firstBits, secondBits, values, length);
-    } else if (column.isDecimal()) {
+    int tableSize = column.getTableSize();
+    if (block.getWidth() > 1 && column.isDecimal()) {
+      long firstBits = tableSize > 0 ? standardizeToBits(column, 0, offset, scale) : 0;
+      long secondBits = tableSize > 1 ? standardizeToBits(column, 1, offset, scale) : 0;
+      double divisor = column.getDivisor();
       decodeDecimals(
-          block, firstBits, secondBits, column.getDivisor(), offset, scale, values, length);
+          block, tableSize, firstBits, secondBits, divisor, offset, scale, values, length);
+      return;
+    }
+    // These kernels replace the codes 0 and 1 whatever the size of the table.
+    long firstBits = standardizeToBits(column, 0, offset, scale);
+    long secondBits = standardizeToBits(column, 1, offset, scale);
+    if (block.getWidth() == 0) {
+      Arrays.fill(values, 0, length, Double.longBitsToDouble(firstBits));
+    } else if (block.getWidth() == 1) {
+      decodeFlags(block, firstBits, secondBits, values, length);
     } else {
       decodeBinaries(
           block, firstBits, secondBits, column.getShift(), offset, scale, values, length);
     }
+  }
+
+  private static long standardizeToBits(
+      PackedColumn column, int code, double offset, double scale) {
+    return Double.doubleToRawLongBits(standardizeCode(column, code, offset, scale));
   }
 
   /** Decodes codes of one bit, which need no arithmetic. */
@@ -140,6 +154,7 @@ final class VectorDecoder {
    */
   static void decodeDecimals(
       CodeBlock block,
+      int tableSize,
       long firstBits,
       long secondBits,
       double divisor,
@@ -151,6 +166,9 @@ final class VectorDecoder {
     int width = block.getWidth();
     long mask = block.getCodeMask();
     long bias = Double.doubleToRawLongBits(Float64.INTEGER_SHIFTER) + block.getBase();
+    // No code is -1.
+    long firstKey = (tableSize - 1L) >> 1;
+    long secondKey = (tableSize & 2) - 1L;
     double reciprocal = 1 / divisor;
     double reciprocalError = Math.fma(-reciprocal, divisor, 1) * reciprocal;
     DoubleVector reciprocals = DoubleVector.broadcast(DOUBLES, reciprocal);
@@ -177,8 +195,8 @@ final class VectorDecoder {
             .sub(offset)
             .div(scale)
             .reinterpretAsLongs()
-            .blend(firstEntry, codes.eq(0))
-            .blend(secondEntry, codes.eq(1))
+            .blend(firstEntry, codes.eq(firstKey))
+            .blend(secondEntry, codes.eq(secondKey))
             .reinterpretAsDoubles()
             .intoArray(values, index);
       }

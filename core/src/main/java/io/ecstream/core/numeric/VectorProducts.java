@@ -65,6 +65,57 @@ final class VectorProducts {
   }
 
   /**
+   * Does {@link #sumProducts} with half of the operations, if every rounded product is a multiple
+   * of the unit of bin 2, and every exact product one of the unit of bin 1.
+   */
+  static void sumNarrowProducts(TermMatrix terms, double[] shifters, long[][] digits) {
+    double[][] columns = terms.columns;
+    double[] weights = terms.weights;
+    int columnCount = terms.columnCount;
+    int rowCount = terms.getRowCount();
+    DoubleVector ones = DoubleVector.broadcast(DOUBLES, 1.0);
+    DoubleVector minusOnes = DoubleVector.broadcast(DOUBLES, -1.0);
+    for (int row = 0; row < rowCount; row += LANE_COUNT) {
+      DoubleVector errorRemainders = DoubleVector.zero(DOUBLES);
+      DoubleVector productRemainders = DoubleVector.zero(DOUBLES);
+      DoubleVector bin2 = DoubleVector.broadcast(DOUBLES, shifters[2]);
+      DoubleVector bin3 = DoubleVector.broadcast(DOUBLES, shifters[3]);
+      for (int column = 0; column < columnCount; column++) {
+        double weight = weights[column];
+        DoubleVector values = DoubleVector.fromArray(DOUBLES, columns[column], row);
+        DoubleVector product = values.mul(weight);
+        DoubleVector error = values.fma(DoubleVector.broadcast(DOUBLES, weight), product.neg());
+        DoubleVector sum3 = product.add(bin3);
+        productRemainders = sum3.sub(bin3).fma(minusOnes, product).add(productRemainders);
+        DoubleVector sum2 = error.add(bin2);
+        errorRemainders = sum2.sub(bin2).fma(minusOnes, error).fma(ones, errorRemainders);
+        bin2 = sum2;
+        bin3 = sum3;
+      }
+      DoubleVector value1 = DoubleVector.zero(DOUBLES).add(errorRemainders);
+      DoubleVector full2 = DoubleVector.zero(DOUBLES).add(productRemainders).add(bin2);
+      DoubleVector carried2 = value1.add(full2);
+      DoubleVector carried3 = carried2.sub(shifters[2]).add(bin3);
+      LongVector.zero(LONGS).intoArray(digits[0], row);
+      value1
+          .sub(carried2.sub(full2))
+          .add(shifters[1])
+          .reinterpretAsLongs()
+          .sub(Double.doubleToRawLongBits(shifters[1]))
+          .intoArray(digits[1], row);
+      carried2
+          .sub(carried3.sub(bin3))
+          .reinterpretAsLongs()
+          .sub(Double.doubleToRawLongBits(shifters[2]))
+          .intoArray(digits[2], row);
+      carried3
+          .reinterpretAsLongs()
+          .sub(Double.doubleToRawLongBits(shifters[3]))
+          .intoArray(digits[3], row);
+    }
+  }
+
+  /**
    * Sets {@code digits} to the sums of the four bins that start at {@code shifters}, with the
    * carries propagated. Five additions are multiplications by 1 or -1, because some processors have
    * separate units for the two operations.

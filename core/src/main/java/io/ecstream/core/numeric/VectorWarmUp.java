@@ -73,12 +73,14 @@ public final class VectorWarmUp {
           return terms;
         };
     List<IntConsumer> probes = new ArrayList<>();
-    probes.add(length -> VectorDecoder.decodeDecimals(block, 0, 0, 1, 0, 1, values, length));
+    probes.add(length -> VectorDecoder.decodeDecimals(block, 0, 0, 0, 1, 0, 1, values, length));
     probes.add(length -> VectorDecoder.decodeBinaries(block, 0, 0, 1, 0, 1, values, length));
     probes.add(length -> VectorDecoder.decodeFlags(block, 0, 0, values, length));
     probes.add(length -> VectorDecoder.decodeIntegers(block, 1, values, length));
     probes.add(length -> VectorProducts.measureProducts(resizedTerms.apply(length)));
     probes.add(length -> VectorProducts.sumProducts(resizedTerms.apply(length), values, digits));
+    probes.add(
+        length -> VectorProducts.sumNarrowProducts(resizedTerms.apply(length), values, digits));
     probes.add(length -> VectorEncoder.findBitTransitions(digits[0], length));
     probes.add(length -> VectorEncoder.writeCodes(digits[0], length, 0, 0, 8, bytes, 0));
     return probes;

@@ -56,6 +56,15 @@ class FixedPointProductsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void keepsEveryBitOfTheProductOfASubnormalAndAHugeFactor(boolean usesVectors) {
+    double[] small = {1, 3 * Double.MIN_VALUE};
+    double[] huge = {Math.PI, Math.scalb(Math.PI, 1000)};
+    assertThat(tryComputeAndVerify(small, huge, usesVectors)).isTrue();
+    assertThat(tryComputeAndVerify(huge, small, usesVectors)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void ignoresTheOtherFactorOfAZero(boolean usesVectors) {
     double[] row = {1, 0, -0.0, 1e300, Double.MIN_VALUE};
     double[] weights = {3, 1e300, Double.MIN_VALUE, 0, -0.0};

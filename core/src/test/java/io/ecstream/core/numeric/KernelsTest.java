@@ -86,7 +86,7 @@ class KernelsTest {
       PackedWriter writer = new PackedWriter(0);
       writer.writeSignedBlock(integers, integers.length, 0, 52);
       CodeBlock block = viewPaddedBlock(writer, integers.length);
-      VectorDecoder.decodeDecimals(block, 0, 0, divisor, 0, 1, values, values.length);
+      VectorDecoder.decodeDecimals(block, 0, 0, 0, divisor, 0, 1, values, values.length);
       assertThat(values).as("divisor %s", divisor).isEqualTo(expected);
     }
   }
