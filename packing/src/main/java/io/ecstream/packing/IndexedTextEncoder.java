@@ -20,7 +20,7 @@ public final class IndexedTextEncoder {
   /** An index takes up to 2 bytes, so a smaller column is not worth the time. */
   private static final int MIN_BYTES_PER_ROW = 3;
 
-  private @Nullable TextDictionary dictionary;
+  private @Nullable TextIndex index;
 
   /**
    * Returns the indexed form of a column of {@link TextColumnCodec}. Returns nothing, and changes
@@ -30,30 +30,48 @@ public final class IndexedTextEncoder {
     if (packed.remaining() < (long) MIN_BYTES_PER_ROW * rowCount) {
       return Optional.empty();
     }
-    PackedText text = new PackedText(packed, rowCount);
+    ByteBuffer padded = ByteBuffer.allocate(packed.remaining() + PackedText.HEAD_BYTES);
+    PackedText text = new PackedText(padded.put(packed.duplicate()).flip(), rowCount);
     int entryCount = text.getEntryCount();
     long entryBytes = text.countEntryBytes();
     if (entryCount > MAX_ENTRY_COUNT || entryBytes > MAX_DICTIONARY_BYTES) {
       return Optional.empty();
     }
-    if (dictionary == null || !dictionary.hasRoom(entryCount, entryBytes)) {
-      dictionary = new TextDictionary(MAX_DICTIONARY_BYTES, MAX_ENTRY_COUNT);
+    if (index == null
+        || index.getSize() + entryCount > MAX_ENTRY_COUNT
+        || index.getByteCount() + entryBytes > MAX_DICTIONARY_BYTES) {
+      index = new TextIndex();
     }
-    int keptCount = dictionary.getSize();
-    // An entry without rows is left out, since a source does not check that it is valid text.
-    boolean[] isUsed = new boolean[entryCount];
+    return Optional.of(writeColumn(text, rowCount, index));
+  }
+
+  /** An entry without rows is left out, since a source does not check that it is valid text. */
+  private static ByteBuffer writeColumn(PackedText text, int rowCount, TextIndex index) {
+    long[] indexes = text.readEntryIndexes();
+    int keptCount = index.getSize();
+    long keptBytes = index.getByteCount();
+    int[] indexesByEntry = index.findEntries(text);
+    int[] newEntries = new int[indexesByEntry.length];
     for (int row = 0; row < rowCount; row++) {
-      isUsed[text.getEntryIndex(row)] = true;
+      int entry = (int) indexes[row];
+      if (indexesByEntry[entry] == TextIndex.NOT_FOUND) {
+        int nextIndex = index.getSize();
+        indexesByEntry[entry] = index.findOrAddEntry(text, entry);
+        // The next new entry overwrites this element, unless this entry is new.
+        newEntries[nextIndex - keptCount] = entry;
+      }
+      indexes[row] = indexesByEntry[entry];
     }
-    int[] indexesByEntry = dictionary.addEntries(text, isUsed);
-    long[] indexes = new long[rowCount];
-    for (int row = 0; row < rowCount; row++) {
-      indexes[row] = indexesByEntry[text.getEntryIndex(row)];
+    int newCount = index.getSize() - keptCount;
+    TextDictionary newValues =
+        new TextDictionary((int) (index.getByteCount() - keptBytes), newCount);
+    for (int position = 0; position < newCount; position++) {
+      newValues.appendEntry(text, newEntries[position]);
     }
     PackedWriter writer = new PackedWriter(MIN_BYTES_PER_ROW * rowCount);
     writer.writeVarint(keptCount);
-    dictionary.writeEntries(writer, keptCount);
+    newValues.writeEntries(writer);
     writer.writeBlock(indexes, rowCount);
-    return Optional.of(writer.viewBytes());
+    return writer.viewBytes();
   }
 }

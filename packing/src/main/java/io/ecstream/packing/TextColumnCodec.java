@@ -32,7 +32,7 @@ public final class TextColumnCodec {
       offset += length;
     }
     PackedWriter writer = new PackedWriter(offset + lengths.remaining());
-    dictionary.writeEntries(writer, 0);
+    dictionary.writeEntries(writer);
     writer.writeBlock(entryIndexes, rowCount);
     return writer.toBuffer();
   }

@@ -23,16 +23,12 @@ final class TextDictionary {
   private final long[] lengths;
   private int size;
 
-  /** Keeps the JIT from removing the reads of {@link #prefetchSlots}. */
-  @SuppressWarnings("UnusedVariable")
-  private long prefetchedSum;
-
   TextDictionary(ByteBuffer columnBytes, int rowCount) {
     this(columnBytes.remaining(), rowCount);
     columnBytes.get(columnBytes.position(), bytes, 0, columnBytes.remaining());
   }
 
-  /** Creates an empty dictionary for {@link #addEntries}. */
+  /** Creates an empty dictionary for {@link #appendEntry}. */
   TextDictionary(int maxBytes, int maxSize) {
     bytes = new byte[maxBytes + Long.BYTES];
     slots = new int[Integer.highestOneBit(maxSize | 1) * 4];
@@ -40,67 +36,16 @@ final class TextDictionary {
     lengths = new long[maxSize];
   }
 
-  int getSize() {
-    return size;
-  }
-
-  boolean hasRoom(int entryCount, long byteCount) {
-    return size + entryCount <= offsets.length
-        && getEndOffset() + byteCount <= bytes.length - Long.BYTES;
-  }
-
-  /**
-   * Returns the index of each entry of {@code text} that {@code isUsed} marks, and appends those
-   * that are new. All entries are first copied behind the dictionary's bytes.
-   */
-  int[] addEntries(PackedText text, boolean[] isUsed) {
-    int[] starts = new int[isUsed.length + 1];
-    starts[0] = getEndOffset();
-    for (int entry = 0; entry < isUsed.length; entry++) {
-      starts[entry + 1] = starts[entry] + text.copyEntry(entry, bytes, starts[entry]);
-    }
-    int[] firstSlots = new int[isUsed.length];
-    for (int entry = 0; entry < isUsed.length; entry++) {
-      firstSlots[entry] = computeSlot(starts[entry], starts[entry + 1] - starts[entry]);
-    }
-    prefetchSlots(firstSlots);
-    int[] indexes = new int[isUsed.length];
-    int endOffset = starts[0];
-    for (int entry = 0; entry < isUsed.length; entry++) {
-      if (isUsed[entry]) {
-        int length = starts[entry + 1] - starts[entry];
-        int previousSize = size;
-        indexes[entry] = addValue(starts[entry], length, firstSlots[entry]);
-        if (size > previousSize) {
-          System.arraycopy(bytes, starts[entry], bytes, endOffset, length);
-          offsets[previousSize] = endOffset;
-          endOffset += length;
-        }
-      }
-    }
-    return indexes;
-  }
-
-  /**
-   * Loads the entries of {@code slotIndexes} into the cache without a branch, so that the misses
-   * overlap. A lookup would otherwise wait for three in turn (journal/one-machine.md).
-   */
-  private void prefetchSlots(int[] slotIndexes) {
-    long sum = 0;
-    for (int slot : slotIndexes) {
-      int entry = Math.max(0, slots[slot] - 1);
-      sum += lengths[entry] + bytes[offsets[entry]];
-    }
-    prefetchedSum = sum;
+  /** Appends an entry of {@code text}, even if it is here already. */
+  void appendEntry(PackedText text, int entry) {
+    offsets[size] = size == 0 ? 0 : offsets[size - 1] + (int) lengths[size - 1];
+    lengths[size] = text.copyEntry(entry, bytes, offsets[size]);
+    size++;
   }
 
   /** Returns the entry index of the {@code length} bytes at {@code offset} of the column. */
   int addValue(int offset, int length) {
-    return addValue(offset, length, computeSlot(offset, length));
-  }
-
-  private int addValue(int offset, int length, int firstSlot) {
-    int slot = firstSlot;
+    int slot = computeSlot(offset, length);
     for (int probe = 0; probe < MAX_PROBE_COUNT && slots[slot] != 0; probe++) {
       int entry = slots[slot] - 1;
       if (matchesEntry(entry, offset, length)) {
@@ -114,29 +59,25 @@ final class TextDictionary {
     return size - 1;
   }
 
-  /** Writes the entries from {@code firstEntry} on, after their common prefix. */
-  void writeEntries(PackedWriter writer, int firstEntry) {
-    int prefixOffset = size == firstEntry ? 0 : offsets[firstEntry];
-    int prefixLength = size == firstEntry ? 0 : (int) lengths[firstEntry];
-    for (int entry = firstEntry + 1; entry < size && prefixLength > 0; entry++) {
+  /** Writes the entries after their common prefix. */
+  void writeEntries(PackedWriter writer) {
+    int prefixOffset = size == 0 ? 0 : offsets[0];
+    int prefixLength = size == 0 ? 0 : (int) lengths[0];
+    for (int entry = 1; entry < size && prefixLength > 0; entry++) {
       int mismatch = findMismatch(entry, prefixOffset, prefixLength);
       prefixLength = mismatch < 0 ? prefixLength : mismatch;
     }
     writer.writeVarint(prefixLength);
     writer.writeBytes(bytes, prefixOffset, prefixLength);
-    long[] suffixLengths = Arrays.copyOfRange(lengths, firstEntry, size);
+    long[] suffixLengths = Arrays.copyOf(lengths, size);
     for (int index = 0; index < suffixLengths.length; index++) {
       suffixLengths[index] -= prefixLength;
     }
     writer.writeVarint(suffixLengths.length);
     writer.writeBlock(suffixLengths, suffixLengths.length);
-    for (int entry = firstEntry; entry < size; entry++) {
+    for (int entry = 0; entry < size; entry++) {
       writer.writeBytes(bytes, offsets[entry] + prefixLength, (int) lengths[entry] - prefixLength);
     }
-  }
-
-  private int getEndOffset() {
-    return size == 0 ? 0 : offsets[size - 1] + (int) lengths[size - 1];
   }
 
   private int findMismatch(int entry, int offset, int length) {

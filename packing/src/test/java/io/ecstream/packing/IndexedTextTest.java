@@ -7,6 +7,7 @@ import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -39,6 +40,21 @@ class IndexedTextTest {
     }
 
     assertThat(byteCount).isLessThan(2 * 500);
+  }
+
+  /** The values differ only in their last byte, or in their number of trailing zero bytes. */
+  @Test
+  void findsValuesOfEveryLengthWhateverPrefixTheirColumnHas() {
+    List<String> values = new ArrayList<>();
+    for (int length = 0; length <= 70; length++) {
+      String prefix = "x".repeat(length);
+      List<String> similarValues = List.of(prefix + "a", prefix + "b", prefix + "a\0", prefix);
+      checkRoundTrip(similarValues.subList(0, 2));
+      values.addAll(similarValues);
+      checkRoundTrip(List.of(prefix + "a\0", prefix));
+    }
+
+    assertThat(checkRoundTrip(values)).isLessThan(2 * values.size());
   }
 
   /** The first fills the dictionary's entries several times, and the second its bytes. */
