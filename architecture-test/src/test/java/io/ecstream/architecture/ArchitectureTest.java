@@ -39,7 +39,7 @@ class ArchitectureTest {
           Map.entry("files", List.of()),
           Map.entry("core", List.of("packing")),
           Map.entry("protocol", List.of("packing")),
-          Map.entry("microbench", List.of("packing", "core")),
+          Map.entry("microbench", List.of("packing", "core", "protocol", "verify")),
           Map.entry("client", List.of("protocol")),
           Map.entry("kafka", List.of("packing", "core", "protocol", "config", "client")),
           Map.entry("config", List.of("core", "protocol", "files")),

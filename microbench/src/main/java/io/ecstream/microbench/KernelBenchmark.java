@@ -4,13 +4,13 @@ import static io.ecstream.microbench.SampleBatch.CODE;
 import static io.ecstream.microbench.SampleBatch.ROW_COUNT;
 
 import io.ecstream.core.KernelWarmUp;
-import io.ecstream.core.coding.PieceProducts;
+import io.ecstream.core.model.Gradient;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
-import io.ecstream.core.numeric.StandardizedColumns;
-import io.ecstream.packing.FloatMatrix;
-import io.ecstream.packing.FloatMatrixCodec;
+import io.ecstream.protocol.EventPacker;
+import io.ecstream.protocol.v1.PackedEvents;
+import io.ecstream.verify.workload.SyntheticData;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -28,9 +28,10 @@ import org.openjdk.jmh.annotations.Scope;
 import org.openjdk.jmh.annotations.Setup;
 import org.openjdk.jmh.annotations.State;
 import org.openjdk.jmh.annotations.Warmup;
+import org.openjdk.jmh.infra.Blackhole;
 
 /**
- * Nanoseconds per row for each stage of a 500-row micro-batch under 8+2, after the warm-up that
+ * Nanoseconds per event for each stage of a 500-row micro-batch under 8+2, after the warm-up that
  * nodes run. {@code -jvmArgs -Xmx1g} replaces the vector module option and so selects scalar code.
  */
 @State(Scope.Thread)
@@ -45,72 +46,55 @@ public class KernelBenchmark {
   /** With 40 features, the inputs exceed the L2 cache and the branch predictor's history. */
   private static final int BATCH_COUNT = 32;
 
-  private static final int PIECE_ROW_COUNT = 63;
   private static final ByteBuffer UNIT_WEIGHTS = ByteBuffer.allocate(0);
 
-  @Param({"40", "1000"})
-  public int featureCount;
+  @Param({"FREIGHT", "GAUSSIAN"})
+  public SyntheticData data;
 
-  @Param("0")
-  public double outlierShare;
+  @Param("40")
+  public int featureCount;
 
   private List<SampleBatch> batches;
   private Learner learner;
   private Model model;
-  private ByteBuffer rawRows;
   private int batchIndex;
 
   @Setup
   public void createInputs() {
-    Job job = SampleBatch.createJob(featureCount);
+    Job job = data.createJob(featureCount);
     KernelWarmUp.warmUpEncoder(job, CODE);
     KernelWarmUp.warmUpProcessor(job, CODE);
     KernelWarmUp.warmUpDecoder(job, CODE);
-    SplittableRandom random = new SplittableRandom(1);
-    batches =
-        Stream.generate(() -> new SampleBatch(featureCount, outlierShare, random))
-            .limit(BATCH_COUNT)
-            .toList();
     learner = new Learner(job);
     model = learner.createInitialModel();
-    ByteBuffer rows = batches.getFirst().rows;
-    rawRows = ByteBuffer.allocate(rows.remaining()).put(rows.duplicate()).flip();
+    SplittableRandom random = new SplittableRandom(1);
+    batches =
+        Stream.generate(() -> new SampleBatch(data, learner, random)).limit(BATCH_COUNT).toList();
   }
 
   @Benchmark
-  public void standardizeRows() {
-    learner.standardizeRows(rawRows);
-  }
-
-  @Benchmark
-  public ByteBuffer packRows() {
-    return FloatMatrixCodec.packMatrix(getNextBatch().rows, ROW_COUNT, featureCount);
+  public PackedEvents packEvents() {
+    return EventPacker.packEvents(getNextBatch().events);
   }
 
   @Benchmark
   public List<ByteBuffer> splitRows() {
-    return new FloatMatrix(getNextBatch().packedRows, ROW_COUNT, featureCount)
-        .splitRows(CODE.computeFirstRows(ROW_COUNT));
+    return getNextBatch().viewMatrix().splitRows(SampleBatch.FIRST_ROWS);
   }
 
   @Benchmark
   public List<ByteBuffer> encodeParity() {
-    return CODE.encodeParity(readStandardizedColumns(getNextBatch().packedRows, ROW_COUNT));
+    return CODE.encodeParity(learner.standardizeColumns(getNextBatch().viewMatrix()));
   }
 
   @Benchmark
-  @OperationsPerInvocation(PIECE_ROW_COUNT)
-  public ByteBuffer computeDataProducts() {
-    SampleBatch batch = getNextBatch();
-    return PieceProducts.computeDataProducts(
-        readStandardizedColumns(batch.pieces[1], PIECE_ROW_COUNT), batch.coefficients);
+  public void computeDataProducts(Blackhole replies) {
+    computeReplies(0, CODE.getDataPieceCount(), replies);
   }
 
   @Benchmark
-  @OperationsPerInvocation(PIECE_ROW_COUNT)
-  public ByteBuffer computeParityProducts() {
-    SampleBatch batch = getNextBatch();
-    return PieceProducts.computeParityProducts(batch.pieces[9], batch.coefficients);
+  public void computeParityProducts(Blackhole replies) {
+    computeReplies(CODE.getDataPieceCount(), CODE.getPieceCount(), replies);
   }
 
   @Benchmark
@@ -125,32 +109,23 @@ public class KernelBenchmark {
   }
 
   @Benchmark
-  public double[] computeLocalMargins() {
-    SampleBatch batch = getNextBatch();
-    return learner.computeMargins(batch.coefficients, batch.rows);
-  }
-
-  @Benchmark
   public Model trainOnAllRows() {
     SampleBatch batch = getNextBatch();
-    return updateModel(batch.rows, batch.labels);
-  }
-
-  @Benchmark
-  public Model trainOnTwoPercent() {
-    SampleBatch batch = getNextBatch();
-    return updateModel(batch.rows, batch.sparseLabels);
-  }
-
-  private StandardizedColumns readStandardizedColumns(ByteBuffer packedRows, int rowCount) {
-    return learner.standardizeColumns(new FloatMatrix(packedRows, rowCount, featureCount));
-  }
-
-  private Model updateModel(ByteBuffer rows, ByteBuffer labels) {
-    model =
-        learner.applyGradient(
-            model, learner.computeGradient(model.getCoefficients(), rows, labels, UNIT_WEIGHTS));
+    Gradient gradient =
+        learner.computeGradient(
+            model.getCoefficients(),
+            learner.standardizeColumns(batch.viewMatrix()),
+            batch.events.getLabels().asReadOnlyByteBuffer(),
+            UNIT_WEIGHTS);
+    model = learner.applyGradient(model, gradient);
     return model;
+  }
+
+  private void computeReplies(int firstPiece, int endPiece, Blackhole replies) {
+    SampleBatch batch = getNextBatch();
+    for (int piece = firstPiece; piece < endPiece; piece++) {
+      replies.consume(batch.computeReply(piece));
+    }
   }
 
   private SampleBatch getNextBatch() {
