@@ -2,7 +2,6 @@ package io.ecstream.server.runtime;
 
 import java.lang.Thread.UncaughtExceptionHandler;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 
 /**
@@ -14,9 +13,7 @@ import java.util.concurrent.ThreadFactory;
  */
 public record NodeExecutors(
     RoleExecutor role, Executor compute, Executor updates, Executor blocking) {
-  /**
-   * Enough for 10 GB/s of encoding. Workers take turns, so more of them only have colder caches.
-   */
+  /** Enough for 10 GB/s of encoding. */
   private static final int MAX_WORKER_COUNT = 4;
 
   /** Returns a few workers beside {@code role}, and a thread per blocking task in progress. */
@@ -24,10 +21,10 @@ public record NodeExecutors(
       RoleExecutor role, UncaughtExceptionHandler failureHandler) {
     return new NodeExecutors(
         role,
-        Executors.newFixedThreadPool(
+        new WorkerPool(
             Math.min(MAX_WORKER_COUNT, Runtime.getRuntime().availableProcessors()),
             createThreadFactory("worker", failureHandler)),
-        Executors.newSingleThreadExecutor(createThreadFactory("trainer", failureHandler)),
+        new WorkerPool(1, createThreadFactory("trainer", failureHandler)),
         createBlockingExecutor(failureHandler));
   }
 
@@ -38,7 +35,7 @@ public record NodeExecutors(
   }
 
   private static Executor createBlockingExecutor(UncaughtExceptionHandler failureHandler) {
-    return Executors.newCachedThreadPool(createThreadFactory("disk", failureHandler));
+    return new WorkerPool(Integer.MAX_VALUE, createThreadFactory("disk", failureHandler));
   }
 
   private static ThreadFactory createThreadFactory(
