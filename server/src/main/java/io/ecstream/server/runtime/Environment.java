@@ -42,6 +42,14 @@ public interface Environment {
   void execute(Runnable task);
 
   /**
+   * Like {@link #execute}, and in order with it, for a task that can wait until {@code
+   * deadlineNanos}. It does not wake a role thread whose next poll is due by then.
+   */
+  default void executeBy(long deadlineNanos, Runnable task) {
+    execute(task);
+  }
+
+  /**
    * Runs CPU-bound {@code task} on a worker thread, then {@code completion} on the role thread.
    * Tasks run concurrently and complete in any order. The caller bounds their number. An exception
    * stops the process.

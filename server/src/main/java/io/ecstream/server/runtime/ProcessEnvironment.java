@@ -59,6 +59,11 @@ public final class ProcessEnvironment implements Environment {
   }
 
   @Override
+  public void executeBy(long deadlineNanos, Runnable task) {
+    executors.role().executeBy(deadlineNanos, task);
+  }
+
+  @Override
   public <T> void compute(Supplier<T> task, Consumer<T> completion) {
     runThenComplete(executors.compute(), task, completion);
   }

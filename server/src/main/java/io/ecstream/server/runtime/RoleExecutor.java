@@ -8,4 +8,9 @@ import java.util.concurrent.Executor;
 public interface RoleExecutor extends Executor {
   /** Starts polling {@code role}. Call it once. */
   void start(Role role);
+
+  /** See {@link Environment#executeBy}. */
+  default void executeBy(long deadlineNanos, Runnable task) {
+    execute(task);
+  }
 }

@@ -67,7 +67,7 @@ final class WorkerPool implements Executor {
     public void run() {
       while (true) {
         if (assignedTask == null) {
-          LockSupport.park(this);
+          LockSupport.park(WorkerPool.this);
         } else {
           runTasks();
         }

@@ -28,6 +28,9 @@ final class SegmentedLog implements RecordLog {
   /** Smaller queues wait for a running write: every write and sync has a fixed cost in CPU time. */
   private static final int MIN_CONCURRENT_WRITE_BYTES = 1 << 20;
 
+  /** A smaller queue waits for the end of the current task, which may append more. */
+  private static final int MIN_IMMEDIATE_WRITE_BYTES = 128 << 10;
+
   /**
    * Bounds the threads and direct buffers that reads occupy. A saturated disk serves in proportion
    * to the bytes in flight, so reads must match the writes, or a backlog would starve its own
@@ -99,9 +102,9 @@ final class SegmentedLog implements RecordLog {
     Append append = new Append(key, value, completion);
     queuedAppends.add(append);
     queuedBytes += append.getRecordBytes();
-    if (queuedBytes >= minConcurrentWriteBytes) {
+    if (queuedBytes >= Math.min(minConcurrentWriteBytes, MIN_IMMEDIATE_WRITE_BYTES)) {
       startWrites();
-    } else if (queuedAppends.size() == 1) {
+    } else if (queuedAppends.size() == 1 && runningWriteCount == 0) {
       // The appends of the current task, and of the queued ones, share the write.
       environment.execute(this::startWrites);
     }

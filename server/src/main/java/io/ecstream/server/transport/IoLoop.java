@@ -39,7 +39,7 @@ public final class IoLoop implements RoleExecutor, AutoCloseable {
   private final Queue<Registration> readyRegistrations = new ArrayDeque<>();
   private final Queue<SendQueue> unwrittenQueues = new ArrayDeque<>();
   private @Nullable Role role;
-  private long pollDeadlineNanos = NO_DEADLINE;
+  private volatile long pollDeadlineNanos = NO_DEADLINE;
   private boolean isPollRequested;
   private boolean isClosed;
   private volatile long busyNanos;
@@ -71,6 +71,15 @@ public final class IoLoop implements RoleExecutor, AutoCloseable {
   public void execute(Runnable task) {
     tasks.add(task);
     epoll.wakeup();
+  }
+
+  /** The loop writes its deadline and then checks for tasks, so this order cannot miss one. */
+  @Override
+  public void executeBy(long deadlineNanos, Runnable task) {
+    tasks.add(task);
+    if (pollDeadlineNanos == NO_DEADLINE || pollDeadlineNanos - deadlineNanos > 0) {
+      epoll.wakeup();
+    }
   }
 
   /** Returns the time that the thread has not spent waiting. Thread-safe. */

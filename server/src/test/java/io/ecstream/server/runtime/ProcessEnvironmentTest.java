@@ -1,5 +1,8 @@
 package io.ecstream.server.runtime;
 
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import static io.ecstream.server.transport.SocketFixtures.createConfig;
 import static io.ecstream.server.transport.SocketFixtures.createNode;
 import static io.ecstream.server.transport.SocketFixtures.waitUntil;
@@ -94,6 +97,19 @@ class ProcessEnvironmentTest {
   }
 
   @Test
+  void aTaskWithADeadlineWakesTheRoleThreadOnlyIfItsNextPollIsLater() throws InterruptedException {
+    List<String> names = new CopyOnWriteArrayList<>();
+    waitUntil("the role thread waits", this::isRoleThreadWaiting);
+    long nowNanos = environment.getNanoTime();
+    environment.executeBy(nowNanos + 2 * LONG_DELAY_NANOS, () -> names.add("late"));
+    Thread.sleep(50);
+    assertThat(names).isEmpty();
+
+    environment.executeBy(nowNanos + LONG_DELAY_NANOS / 2, () -> names.add("early"));
+    waitUntil("both tasks have run", () -> names.equals(List.of("late", "early")));
+  }
+
+  @Test
   void pollsDuringAContinuousStreamOfTasks() {
     environment.execute(this::resubmitTask);
     waitUntil("polls between tasks", () -> pollCount.get() > 1000);
@@ -113,6 +129,11 @@ class ProcessEnvironmentTest {
     assertThat(failure)
         .succeedsWithin(SocketFixtures.TIMEOUT)
         .isInstanceOf(FatalNodeException.class);
+  }
+
+  private boolean isRoleThreadWaiting() {
+    return Stream.of(roleThreads.iterator().next().getStackTrace())
+        .anyMatch(frame -> frame.getMethodName().equals("epollWait0"));
   }
 
   private static Object throwFailure() {
