@@ -15,10 +15,8 @@ import io.ecstream.server.runtime.NodeExecutors;
 import io.ecstream.server.runtime.ProcessEnvironment;
 import io.ecstream.server.runtime.Role;
 import io.ecstream.server.transport.InMemoryConnection;
-import io.ecstream.server.wire.ModelVersion;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.PackedRows;
-import io.ecstream.server.wire.Piece;
 import io.ecstream.server.wire.Pieces;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 
@@ -90,13 +88,15 @@ final class ProcessorWarmUp implements Network {
         .setPieces(
             Pieces.newBuilder()
                 .addSinkIds(NODE_ID)
-                .addVersions(
-                    ModelVersion.newBuilder()
-                        .addBatches(batch)
-                        .setCoefficients(encodeZeros(featureCount + 1)))
+                .addBatches(batch)
+                .addCoefficients(encodeZeros(featureCount + 1))
                 .setRowParameters(rowParameters)
                 .setDispatchId(batch)
-                .addPieces(Piece.newBuilder().setBatch(batch).setRows(rows)))
+                .addContents(rows.getFeatures())
+                .addRowCounts(rows.getRowCount())
+                .addIsStandardized(false)
+                .addLabels(rows.getLabels())
+                .addSampleWeights(rows.getSampleWeights()))
         .build();
   }
 

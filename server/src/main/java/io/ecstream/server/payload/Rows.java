@@ -11,8 +11,8 @@ import io.ecstream.packing.FloatMatrix;
 import io.ecstream.protocol.ByteStrings;
 import io.ecstream.protocol.EventPacker;
 import io.ecstream.server.wire.PackedRows;
+import io.ecstream.server.wire.Pieces;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -45,9 +45,27 @@ public record Rows(
         .unpackLabels();
   }
 
+  /** Returns the rows of data piece {@code index}. */
+  public static Rows unpackPiece(Pieces pieces, int index, int featureCount) {
+    ByteBuffer features = ByteStrings.viewArray(pieces.getContents(index));
+    boolean hasLabels = pieces.getLabelsCount() > 0;
+    return new Rows(
+            new FloatMatrix(features, pieces.getRowCounts(index), featureCount),
+            pieces.getIsStandardized(index),
+            hasLabels ? pieces.getLabels(index) : ByteString.EMPTY,
+            hasLabels ? pieces.getSampleWeights(index) : ByteString.EMPTY)
+        .unpackLabels();
+  }
+
   public PackedRows packRows() {
-    return createMessage(
-        features.getRowCount(), features.packColumns().viewBytes(), labels, sampleWeights);
+    int rowCount = features.getRowCount();
+    return PackedRows.newBuilder()
+        .setRowCount(rowCount)
+        .setFeatures(UnsafeByteOperations.unsafeWrap(features.packColumns().viewBytes()))
+        .setIsStandardized(isStandardized)
+        .setLabels(packColumn(labels, rowCount))
+        .setSampleWeights(packColumn(sampleWeights, rowCount))
+        .build();
   }
 
   /** Returns these rows with plain labels and sample weights. */
@@ -93,21 +111,27 @@ public record Rows(
     return new Rows(features, isStandardized, ByteString.EMPTY, ByteString.EMPTY);
   }
 
-  /** Returns the rows from {@code firstRows[i]} up to {@code firstRows[i + 1]}, for each i. */
-  public List<PackedRows> splitRows(int[] firstRows) {
-    Rows plain = unpackLabels();
-    List<PackedRows> parts = new ArrayList<>(firstRows.length - 1);
-    for (ByteBuffer part : features.packColumns().splitRows(firstRows)) {
-      int firstRow = firstRows[parts.size()];
-      int endRow = firstRows[parts.size() + 1];
-      parts.add(
-          createMessage(
-              endRow - firstRow,
-              part,
-              sliceColumn(plain.labels, firstRow, endRow),
-              sliceColumn(plain.sampleWeights, firstRow, endRow)));
+  /** Adds the rows from {@code firstRows[i]} up to {@code firstRows[i + 1]} to message i. */
+  public void addDataPieces(int[] firstRows, List<Pieces.Builder> messages) {
+    List<ByteBuffer> parts = features.packColumns().splitRows(firstRows);
+    for (int index = 0; index < parts.size(); index++) {
+      messages
+          .get(index)
+          .addContents(UnsafeByteOperations.unsafeWrap(parts.get(index)))
+          .addRowCounts(firstRows[index + 1] - firstRows[index])
+          .addIsStandardized(isStandardized);
     }
-    return parts;
+  }
+
+  /** Like {@link #addDataPieces}, for the labels and sample weights of those pieces. */
+  public void addPieceLabels(int[] firstRows, List<Pieces.Builder> messages) {
+    Rows plain = unpackLabels();
+    for (int index = 0; index < firstRows.length - 1; index++) {
+      messages
+          .get(index)
+          .addLabels(packSlice(plain.labels, firstRows[index], firstRows[index + 1]))
+          .addSampleWeights(packSlice(plain.sampleWeights, firstRows[index], firstRows[index + 1]));
+    }
   }
 
   public Rows selectLabelledRows() {
@@ -135,17 +159,6 @@ public record Rows(
     return new FloatMatrix(bytes, rowCount, features.getColumnCount());
   }
 
-  private PackedRows createMessage(
-      int rowCount, ByteBuffer partFeatures, ByteString partLabels, ByteString partWeights) {
-    return PackedRows.newBuilder()
-        .setRowCount(rowCount)
-        .setFeatures(UnsafeByteOperations.unsafeWrap(partFeatures))
-        .setIsStandardized(isStandardized)
-        .setLabels(packColumn(partLabels, rowCount))
-        .setSampleWeights(packColumn(partWeights, rowCount))
-        .build();
-  }
-
   private static ByteString packColumn(ByteString column, int rowCount) {
     return isPlain(column, rowCount) ? EventPacker.packMatrix(column, rowCount) : column;
   }
@@ -159,10 +172,12 @@ public record Rows(
     return column.size() == rowCount * Double.BYTES;
   }
 
-  private static ByteString sliceColumn(ByteString plainColumn, int firstRow, int endRow) {
+  private static ByteString packSlice(ByteString plainColumn, int firstRow, int endRow) {
     return plainColumn.isEmpty()
         ? plainColumn
-        : plainColumn.substring(firstRow * Double.BYTES, endRow * Double.BYTES);
+        : packColumn(
+            plainColumn.substring(firstRow * Double.BYTES, endRow * Double.BYTES),
+            endRow - firstRow);
   }
 
   private ByteString selectFromColumn(ByteString column, int[] rows) {

@@ -9,9 +9,9 @@ import io.ecstream.core.model.RowParameters;
 import io.ecstream.core.numeric.StandardizedColumns;
 import io.ecstream.protocol.ByteStrings;
 import io.ecstream.server.payload.Rows;
-import io.ecstream.server.wire.PackedRows;
-import io.ecstream.server.wire.Piece;
+import io.ecstream.server.wire.PieceReplies;
 import io.ecstream.server.wire.PieceReply;
+import io.ecstream.server.wire.Pieces;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,45 +36,46 @@ final class PieceMultiplier {
 
   private @Nullable Parameters latestParameters;
 
-  PieceReply computeReply(Piece piece, ByteString rowParameters, double[] coefficients) {
-    PieceReply.Builder reply = PieceReply.newBuilder().setBatch(piece.getBatch());
-    ByteBuffer products;
-    if (piece.hasParity()) {
-      products =
-          PieceProducts.computeParityProducts(
-              ByteStrings.viewArray(piece.getParity()), coefficients);
-    } else {
-      Parameters parameters = decodeParameters(rowParameters);
-      PackedRows rows = piece.getRows();
-      products = PieceProducts.computeDataProducts(readColumns(rows, parameters), coefficients);
-      if (!rows.getLabels().isEmpty()) {
-        reply.setGradient(computeGradient(rows, parameters.learner, coefficients));
-      }
+  /** Appends the reply to piece {@code index}. */
+  void addReply(Pieces pieces, int index, double[] coefficients, PieceReplies.Builder replies) {
+    ByteBuffer products =
+        pieces.getRowCountsCount() == 0
+            ? PieceProducts.computeParityProducts(
+                ByteStrings.viewArray(pieces.getContents(index)), coefficients)
+            : PieceProducts.computeDataProducts(readColumns(pieces, index), coefficients);
+    PieceReply.Builder reply = PieceReply.newBuilder().setBatch(pieces.getBatches(index));
+    if (pieces.getLabelsCount() > 0) {
+      reply.setGradient(computeGradient(pieces, index, coefficients));
     }
-    return reply.setProducts(UnsafeByteOperations.unsafeWrap(products)).build();
+    replies.addReplies(reply.setProducts(UnsafeByteOperations.unsafeWrap(products)).build());
   }
 
-  private static StandardizedColumns readColumns(PackedRows rows, Parameters parameters) {
+  private StandardizedColumns readColumns(Pieces pieces, int index) {
+    Parameters parameters = getParameters(pieces);
     int featureCount = parameters.offsets.length;
-    return rows.getIsStandardized()
-        ? Rows.unpackRows(rows, featureCount).readStandardizedColumns(parameters.learner)
+    return pieces.getIsStandardized(index)
+        ? Rows.unpackPiece(pieces, index, featureCount).readStandardizedColumns(parameters.learner)
         : new StandardizedColumns(
-            ByteStrings.viewArray(rows.getFeatures()),
-            rows.getRowCount(),
+            ByteStrings.viewArray(pieces.getContents(index)),
+            pieces.getRowCounts(index),
             featureCount,
             parameters.offsets,
             parameters.scales);
   }
 
-  private static ByteString computeGradient(
-      PackedRows rows, Learner learner, double[] coefficients) {
+  private ByteString computeGradient(Pieces pieces, int index, double[] coefficients) {
+    if (pieces.getLabels(index).isEmpty()) {
+      return ByteString.EMPTY;
+    }
+    Learner learner = getParameters(pieces).learner;
     return UnsafeByteOperations.unsafeWrap(
-        Rows.unpackRows(rows, learner.getFeatureCount())
+        Rows.unpackPiece(pieces, index, learner.getFeatureCount())
             .computeGradient(learner, coefficients)
             .toBytes());
   }
 
-  private Parameters decodeParameters(ByteString rowParameters) {
+  private Parameters getParameters(Pieces pieces) {
+    ByteString rowParameters = pieces.getRowParameters();
     // ByteBuffer.equals is vectorized, and ByteString.equals is not.
     ByteBuffer bytes = rowParameters.asReadOnlyByteBuffer();
     if (latestParameters == null || !latestParameters.bytes.equals(bytes)) {

@@ -3,6 +3,7 @@ package io.ecstream.server.processor;
 import static io.ecstream.server.runtime.Timeouts.PIECE_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.PROCESSOR_POLL_INTERVAL_NANOS;
 
+import com.google.protobuf.ByteString;
 import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.PeerMonitor;
@@ -10,7 +11,6 @@ import io.ecstream.server.runtime.Role;
 import io.ecstream.server.wire.ModelVersion;
 import io.ecstream.server.wire.ModelVersions;
 import io.ecstream.server.wire.NodeMessage;
-import io.ecstream.server.wire.Piece;
 import io.ecstream.server.wire.PieceReplies;
 import io.ecstream.server.wire.Pieces;
 import io.micrometer.core.instrument.Counter;
@@ -112,13 +112,8 @@ public final class ProcessorRole implements Role {
 
   private void handlePieces(NodeMessage message) {
     Pieces pieces = message.getPieces();
-    if (pieces.getVersionsCount() > 0) {
-      Map<Long, double[]> coefficientsByBatch = new HashMap<>();
-      for (ModelVersion version : pieces.getVersionsList()) {
-        double[] coefficients = decodeCoefficients(version);
-        version.getBatchesList().forEach(batch -> coefficientsByBatch.put(batch, coefficients));
-      }
-      sendReplies(message, coefficientsByBatch);
+    if (pieces.getCoefficientsCount() > 0) {
+      answerAllPieces(message);
       return;
     }
     WaitingDispatch dispatch = getDispatch(pieces.getDispatchId());
@@ -126,10 +121,23 @@ public final class ProcessorRole implements Role {
     answerReadyPieces(dispatch);
   }
 
+  private void answerAllPieces(NodeMessage request) {
+    Pieces pieces = request.getPieces();
+    PieceReplies.Builder replies = PieceReplies.newBuilder();
+    double[] coefficients = {};
+    for (int index = 0; index < pieces.getBatchesCount(); index++) {
+      if (!pieces.getCoefficients(index).isEmpty()) {
+        coefficients = decodeCoefficients(pieces.getCoefficients(index));
+      }
+      multiplier.addReply(pieces, index, coefficients, replies);
+    }
+    sendReplies(request, replies);
+  }
+
   private void handleModelVersions(ModelVersions versions) {
     WaitingDispatch dispatch = getDispatch(versions.getDispatchId());
     for (ModelVersion version : versions.getVersionsList()) {
-      double[] coefficients = decodeCoefficients(version);
+      double[] coefficients = decodeCoefficients(version.getCoefficients());
       for (long batch : version.getBatchesList()) {
         if (dispatch.versionedBatches.add(batch)) {
           dispatch.coefficientsByBatch.put(batch, coefficients);
@@ -139,8 +147,8 @@ public final class ProcessorRole implements Role {
     answerReadyPieces(dispatch);
   }
 
-  private static double[] decodeCoefficients(ModelVersion version) {
-    return LittleEndian.decodeDoubles(version.getCoefficients().asReadOnlyByteBuffer());
+  private static double[] decodeCoefficients(ByteString coefficients) {
+    return LittleEndian.decodeDoubles(coefficients.asReadOnlyByteBuffer());
   }
 
   private WaitingDispatch getDispatch(long dispatchId) {
@@ -152,8 +160,8 @@ public final class ProcessorRole implements Role {
     long byteCount = ENTRY_OVERHEAD_BYTES * (1L + dispatch.versionedBatches.size());
     for (Iterator<WaitingPieces> iterator = dispatch.pieces.iterator(); iterator.hasNext(); ) {
       WaitingPieces pieces = iterator.next();
-      pieces.answeredCount += sendReplies(pieces.message, dispatch.coefficientsByBatch);
-      if (pieces.answeredCount == pieces.message.getPieces().getPiecesCount()) {
+      pieces.answeredCount += answerPieces(pieces.message, dispatch.coefficientsByBatch);
+      if (pieces.answeredCount == pieces.message.getPieces().getBatchesCount()) {
         iterator.remove();
       } else {
         byteCount += pieces.message.getSerializedSize();
@@ -168,26 +176,33 @@ public final class ProcessorRole implements Role {
   }
 
   /** Answers the pieces that have coefficients, removes those, and returns their number. */
-  private int sendReplies(NodeMessage request, Map<Long, double[]> coefficientsByBatch) {
+  private int answerPieces(NodeMessage request, Map<Long, double[]> coefficientsByBatch) {
     Pieces pieces = request.getPieces();
-    PieceReplies.Builder replies =
-        PieceReplies.newBuilder()
-            .setDispatchId(pieces.getDispatchId())
-            .setDataPieceCount(pieces.getDataPieceCount())
-            .setPieceIndex(pieces.getPieceIndex());
-    for (Piece piece : pieces.getPiecesList()) {
-      double[] coefficients = coefficientsByBatch.remove(piece.getBatch());
+    PieceReplies.Builder replies = PieceReplies.newBuilder();
+    for (int index = 0; index < pieces.getBatchesCount(); index++) {
+      double[] coefficients = coefficientsByBatch.remove(pieces.getBatches(index));
       if (coefficients != null) {
-        replies.addReplies(multiplier.computeReply(piece, pieces.getRowParameters(), coefficients));
+        multiplier.addReply(pieces, index, coefficients, replies);
       }
     }
     if (replies.getRepliesCount() > 0) {
-      // The replies replace the pieces, and keep their history_position.
-      NodeMessage message = request.toBuilder().setPieceReplies(replies).build();
-      pieces.getSinkIdsList().forEach(sinkId -> environment.getNetwork().send(sinkId, message));
-      pieceCounter.increment(replies.getRepliesCount());
+      sendReplies(request, replies);
     }
     return replies.getRepliesCount();
+  }
+
+  private void sendReplies(NodeMessage request, PieceReplies.Builder replies) {
+    Pieces pieces = request.getPieces();
+    replies
+        .setDispatchId(pieces.getDispatchId())
+        .setDataPieceCount(pieces.getDataPieceCount())
+        .setPieceIndex(pieces.getPieceIndex());
+    // The replies replace the pieces, and keep their history_position.
+    NodeMessage message = request.toBuilder().setPieceReplies(replies.build()).build();
+    for (String sinkId : pieces.getSinkIdsList()) {
+      environment.getNetwork().send(sinkId, message);
+    }
+    pieceCounter.increment(replies.getRepliesCount());
   }
 
   private void evictDispatches() {

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Starts tasks in order, each on the thread that became idle last, whose core still caches the code
- * and scratch memory. The JDK's pools with a queue wake the thread that has waited longest.
- * Threads are created on demand and never end, except at an exception of a task.
+ * and scratch memory. The JDK's pools with a queue wake the thread that has waited longest. Threads
+ * are created on demand and never end, except at an exception of a task.
  */
 final class WorkerPool implements Executor {
   private final int maxThreadCount;

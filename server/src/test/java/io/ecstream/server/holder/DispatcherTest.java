@@ -28,7 +28,6 @@ import io.ecstream.server.wire.ModelVersion;
 import io.ecstream.server.wire.ModelVersions;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.OrderedBatch;
-import io.ecstream.server.wire.Piece;
 import io.ecstream.server.wire.RecordId;
 import io.ecstream.server.wire.RecordReference;
 import io.ecstream.server.wire.Trainer;
@@ -87,7 +86,9 @@ final class DispatcherTest {
     assertThat(network.takeMessages(PROCESSOR_ID)).isEmpty();
 
     // That sink has finished micro-batch 0.
-    ModelVersion version = ModelVersion.newBuilder().addBatches(1).addBatches(2).build();
+    ByteString coefficients = ByteString.copyFromUtf8("weights");
+    ModelVersion version =
+        ModelVersion.newBuilder().addBatches(1).addBatches(2).setCoefficients(coefficients).build();
     ModelVersions versions =
         ModelVersions.newBuilder().setDispatchId(1).addVersions(version).build();
     dispatcher.handleVersions(versions);
@@ -96,10 +97,9 @@ final class DispatcherTest {
 
     List<NodeMessage> messages = network.takeMessages(PROCESSOR_ID);
     assertThat(messages).hasSize(1);
-    assertThat(messages.getFirst().getPieces().getVersionsList()).containsExactly(version);
-    assertThat(messages.getFirst().getPieces().getPiecesList())
-        .map(Piece::getBatch)
-        .containsExactly(1L, 2L);
+    assertThat(messages.getFirst().getPieces().getCoefficientsList())
+        .containsExactly(coefficients, ByteString.EMPTY);
+    assertThat(messages.getFirst().getPieces().getBatchesList()).containsExactly(1L, 2L);
   }
 
   @ParameterizedTest
@@ -114,7 +114,7 @@ final class DispatcherTest {
 
     assertThat(takeTrainedBatches("sink-0")).containsExactly(2L, 3L, 4L);
     assertThat(takeTrainedBatches("sink-1")).containsExactly(2L, 3L, 4L);
-    assertThat(network.takeMessages(PROCESSOR_ID).getFirst().getPieces().getVersionsCount())
+    assertThat(network.takeMessages(PROCESSOR_ID).getFirst().getPieces().getCoefficientsCount())
         .isEqualTo(3);
     assertThat(dispatcher.isUpdateChainBehind(process.getNanoTime())).isFalse();
   }

@@ -1,8 +1,5 @@
 package io.ecstream.server.runtime;
 
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.Stream;
 import static io.ecstream.server.transport.SocketFixtures.createConfig;
 import static io.ecstream.server.transport.SocketFixtures.createNode;
 import static io.ecstream.server.transport.SocketFixtures.waitUntil;
@@ -14,12 +11,15 @@ import io.ecstream.server.transport.TransportThreads;
 import io.ecstream.server.wire.NodeMessage;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;

@@ -31,8 +31,7 @@ final class SkipLostPairTest {
     for (SimulatedNode processor : run.cluster.getNodes(NodeRole.PROCESSOR)) {
       processor.setMessageFilter(
           message ->
-              message.getPieces().getPiecesList().stream()
-                      .anyMatch(piece -> piece.getBatch() == entry.getBatch())
+              message.getPieces().getBatchesList().contains(entry.getBatch())
                   ? NodeMessage.getDefaultInstance()
                   : message);
     }
