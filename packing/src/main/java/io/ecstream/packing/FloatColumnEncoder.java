@@ -63,31 +63,45 @@ final class FloatColumnEncoder {
 
   /** Writes the rows from {@code firstRows[i]} up to {@code firstRows[i + 1]} to each writer i. */
   void writeSlices(PackedColumn column, int[] firstRows, PackedWriter[] writers) {
+    int headerBytes = column.countHeaderBytes();
     for (int part = 0; part < writers.length; part++) {
       int rowCount = firstRows[part + 1] - firstRows[part];
-      if (column.getTableSize() <= Math.min(rowCount, MAX_REPEATED_TABLE_SIZE)) {
-        writers[part].writeByte(column.transform);
-        writers[part].writeVarint(column.getTableSize());
-        for (int index = 0; index < column.getTableSize(); index++) {
-          writers[part].writeLong(column.getTableEntry(index));
-        }
-        writers[part].writeSignedVarint(column.block.base);
-        writers[part].writeByte(column.block.getWidth());
+      if (canRepeatHeader(column, rowCount)) {
+        column.copyHeader(headerBytes, writers[part]);
         column.block.copyCodes(firstRows[part], rowCount, writers[part]);
       } else {
-        recodeSlice(column, firstRows[part], rowCount, writers[part]);
+        for (int row = 0; row < rowCount; row++) {
+          integers[row] = column.block.readCode(firstRows[part] + row);
+        }
+        recodeRows(column, rowCount, writers[part]);
       }
     }
   }
 
-  /**
-   * Writes some rows of {@code column} with only the table entries and the width that they need.
-   */
-  private void recodeSlice(PackedColumn column, int firstRow, int rowCount, PackedWriter writer) {
-    int tableSize = column.getTableSize();
-    for (int row = 0; row < rowCount; row++) {
-      integers[row] = column.block.readCode(firstRow + row);
+  /** Writes the rows of {@code column} that have the indexes {@code rows}. */
+  void writeRows(PackedColumn column, int[] rows, PackedWriter writer) {
+    for (int index = 0; index < rows.length; index++) {
+      integers[index] = column.block.readCode(rows[index]);
     }
+    if (canRepeatHeader(column, rows.length)) {
+      // writeCodes writes the header's last byte, the width.
+      column.copyHeader(column.countHeaderBytes() - 1, writer);
+      writer.writeCodes(integers, rows.length, 0, column.block.codeMask);
+    } else {
+      recodeRows(column, rows.length, writer);
+    }
+  }
+
+  private static boolean canRepeatHeader(PackedColumn column, int rowCount) {
+    return column.getTableSize() <= Math.min(rowCount, MAX_REPEATED_TABLE_SIZE);
+  }
+
+  /**
+   * Writes the codes of {@code column} that are in {@link #integers}, with only the table entries
+   * and the width that they need.
+   */
+  private void recodeRows(PackedColumn column, int rowCount, PackedWriter writer) {
+    int tableSize = column.getTableSize();
     table.copyEntries(column, integers, rowCount);
 
     // Adding MIN_VALUE makes the comparisons unsigned. For the minimum, table indexes wrap around.

@@ -111,6 +111,23 @@ public final class FloatMatrix {
         });
   }
 
+  /** Like {@link #selectRows}, but packed columns stay packed unless that takes more bytes. */
+  public ByteBuffer selectPackedRows(int[] rows) {
+    if (isPlain() || rows.length == 0) {
+      return selectRows(rows);
+    }
+    PackedWriter writer = new PackedWriter(estimateBytes(rows.length));
+    FloatColumnEncoder encoder = FloatColumnEncoder.getThreadEncoder(rows.length);
+    PackedColumn column = openColumns();
+    for (int index = 0; index < columnCount; index++) {
+      column.readNext();
+      encoder.writeRows(column, rows, writer);
+    }
+    return writer.getSize() < FloatMatrixCodec.countPlainBytes(rows.length, columnCount)
+        ? writer.viewBytes()
+        : selectRows(rows);
+  }
+
   /**
    * Returns a packed or plain matrix of the rows from {@code firstRows[i]} up to {@code firstRows[i
    * + 1]}, for each i. Packed columns keep their transforms, so no value is converted.
@@ -121,7 +138,7 @@ public final class FloatMatrix {
     }
     PackedWriter[] writers = new PackedWriter[firstRows.length - 1];
     for (int part = 0; part < writers.length; part++) {
-      writers[part] = new PackedWriter(bytes.remaining() / writers.length + 16 * columnCount);
+      writers[part] = new PackedWriter(estimateBytes(firstRows[part + 1] - firstRows[part]));
     }
     FloatColumnEncoder encoder = FloatColumnEncoder.getThreadEncoder(rowCount);
     PackedColumn column = openColumns();
@@ -168,6 +185,12 @@ public final class FloatMatrix {
       }
     }
     return false;
+  }
+
+  /** Returns a capacity that usually suffices for so many of the packed rows. */
+  private int estimateBytes(int partRowCount) {
+    long codeBytes = (long) bytes.remaining() * partRowCount / Math.max(1, rowCount);
+    return (int) codeBytes + 12 * columnCount + CodePacker.SPARE_BYTES;
   }
 
   private List<ByteBuffer> splitPlainRows(int[] firstRows) {

@@ -28,6 +28,7 @@ public final class PackedColumn {
 
   private final PackedReader reader;
   private final int rowCount;
+  private int headerOffset;
   private int tableOffset;
   private int tableSize;
 
@@ -44,6 +45,7 @@ public final class PackedColumn {
    * @throws IllegalArgumentException if the column is malformed
    */
   public void readNext() {
+    headerOffset = reader.skipBytes(0);
     transform = reader.readByte();
     if (isDecimal()) {
       PackedReader.requireAtMost("a digit count", transform, MAX_DIGITS);
@@ -53,6 +55,17 @@ public final class PackedColumn {
     tableSize = reader.readCount("a table size", rowCount);
     tableOffset = reader.skipBytes((long) tableSize * Long.BYTES);
     reader.viewBlock(rowCount);
+  }
+
+  /** Returns the size of all that precedes the codes. */
+  int countHeaderBytes() {
+    long codeBytes = PackedWriter.countCodeBytes(rowCount, block.getWidth());
+    return reader.skipBytes(0) - headerOffset - (int) codeBytes;
+  }
+
+  /** Writes the first {@code byteCount} bytes of the column. */
+  void copyHeader(int byteCount, PackedWriter writer) {
+    writer.copyBytes(reader, headerOffset, byteCount);
   }
 
   /** Returns whether each dividend is an integer. */

@@ -133,6 +133,13 @@ public final class PackedWriter {
     return bytes;
   }
 
+  /** Writes bytes that {@code reader} has passed. */
+  void copyBytes(PackedReader reader, int sourceOffset, int byteCount) {
+    reserveBytes(byteCount);
+    reader.copyBytes(sourceOffset, bytes, size, byteCount);
+    size += byteCount;
+  }
+
   /**
    * Writes {@code bitCount} bits of {@code source}, which has 8 more bytes after them, and pads
    * them with zeros to a whole byte.

@@ -227,6 +227,10 @@ class CodecTest {
     int row = random.nextInt(rowCount);
     assertThat(matrix.selectRows(new int[] {0, row}).position(rowBytes))
         .isEqualTo(rows.slice(row * rowBytes, rowBytes));
+    int[] selected = random.ints(random.nextInt(rowCount + 1), 0, rowCount).toArray();
+    ByteBuffer packedRows = matrix.selectPackedRows(selected);
+    assertThat(FloatMatrixCodec.unpackMatrix(packedRows, selected.length, columnCount))
+        .isEqualTo(matrix.selectRows(selected));
 
     IntStream.range(0, rowCount * columnCount)
         .mapToDouble(index -> Math.abs(rows.getDouble(index * Double.BYTES)))
