@@ -28,26 +28,34 @@ import java.util.function.LongFunction;
 public final class PayloadFormat {
   private static final int VERSION = 2;
 
+  /** One copy of fewer bytes costs less than their parts do in each pass over a concatenation. */
+  private static final int MIN_SHARED_BYTES = 16 << 10;
+
   private PayloadFormat() {}
 
   /** The events of one request, with the feature columns of the job of {@code jobEpoch}. */
   public record Segment(PackedEvents events, long jobEpoch) {}
 
-  /** Returns a concatenation that shares the segments' features, which are most of its bytes. */
+  /** Returns a concatenation that shares the features of large segments, most of its bytes. */
   public static ByteString writePayload(List<Segment> segments) {
-    Payload.Builder header = Payload.newBuilder().setFormatVersion(VERSION);
-    segments.forEach(segment -> header.addJobEpochs(segment.jobEpoch()));
-    List<ByteString> parts = new ArrayList<>(List.of(header.build().toByteString()));
+    List<ByteString> parts = new ArrayList<>();
+    Payload.Builder copiedFields = Payload.newBuilder().setFormatVersion(VERSION);
+    segments.forEach(segment -> copiedFields.addJobEpochs(segment.jobEpoch()));
     for (Segment segment : segments) {
       PackedEvents events = segment.events();
       ByteString features = events.getFeatures();
+      if (features.size() < MIN_SHARED_BYTES) {
+        copiedFields.addSegments(events);
+        continue;
+      }
+      parts.add(copiedFields.build().toByteString());
+      copiedFields.clear();
       parts.add(BulkFields.writeHeader(Payload.SEGMENTS_FIELD_NUMBER, events.getSerializedSize()));
       parts.add(events.toBuilder().clearFeatures().build().toByteString());
-      if (!features.isEmpty()) {
-        parts.add(BulkFields.writeHeader(PackedEvents.FEATURES_FIELD_NUMBER, features.size()));
-        parts.add(features);
-      }
+      parts.add(BulkFields.writeHeader(PackedEvents.FEATURES_FIELD_NUMBER, features.size()));
+      parts.add(features);
     }
+    parts.add(copiedFields.build().toByteString());
     return ByteString.copyFrom(parts);
   }
 
@@ -85,6 +93,9 @@ public final class PayloadFormat {
   }
 
   private static PackedEvents parseSegment(ByteString bytes) {
+    if (bytes.size() < MIN_SHARED_BYTES) {
+      return Protobufs.parseMessage(PackedEvents.parser(), bytes);
+    }
     PackedEvents.Builder events = PackedEvents.newBuilder();
     BulkFields.extractValues(bytes, PackedEvents.FEATURES_FIELD_NUMBER, events)
         .forEach(events::setFeatures);

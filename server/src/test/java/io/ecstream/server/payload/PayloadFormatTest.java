@@ -24,6 +24,9 @@ class PayloadFormatTest {
   private static final FeatureMapping IDENTITY = new FeatureMapping(List.of("x"), List.of("x"));
   private static final OrderedBatch ALL_ROWS = OrderedBatch.getDefaultInstance();
 
+  /** The features of so many rows are shared instead of copied. */
+  private static final int LARGE_ROW_COUNT = 10_000;
+
   /** Only the second of the three segments has the optional columns. */
   private final ByteString threeSegments =
       writeSegment(createEvents(0, 20))
@@ -87,28 +90,35 @@ class PayloadFormatTest {
   }
 
   @Test
-  void writesTheBytesOfThePayloadMessageAndSharesTheFeatures() {
-    PackedEvents first = EventPacker.packEvents(createEvents(0, 500));
-    PackedEvents second = EventPacker.packEvents(createEvents(500, 501));
+  void writesTheBytesOfThePayloadMessageAndSharesLargeFeatures() {
+    PackedEvents small = EventPacker.packEvents(createEvents(0, 1));
+    PackedEvents large = EventPacker.packEvents(createEvents(1, 1 + LARGE_ROW_COUNT));
+    List<PackedEvents> segments = List.of(small, large, large, small, small);
 
     ByteString payload =
         PayloadFormat.writePayload(
-            List.of(new PayloadFormat.Segment(first, 0), new PayloadFormat.Segment(second, 300)));
+            segments.stream().map(events -> new PayloadFormat.Segment(events, 300)).toList());
 
     Payload.Builder expected = Payload.newBuilder().setFormatVersion(2);
-    expected.addSegments(first).addJobEpochs(0).addSegments(second).addJobEpochs(300);
+    segments.forEach(events -> expected.addSegments(events).addJobEpochs(300));
     assertThat(payload).isEqualTo(expected.build().toByteString());
-    assertThat(readBatch(acceptRows(0, 500), payload).rows().features().viewBytes().array())
-        .isSameAs(ByteStrings.viewArray(first.getFeatures()).array());
+    MicroBatch batch = readBatch(acceptRows(1, LARGE_ROW_COUNT), payload);
+    assertRows(batch, IntStream.rangeClosed(1, LARGE_ROW_COUNT).toArray());
+    assertThat(batch.rows().features().viewBytes().array())
+        .isSameAs(ByteStrings.viewArray(large.getFeatures()).array());
   }
 
   @Test
   void readsAPayloadWhereverItsPartsEnd() {
-    ByteString payload = ByteString.copyFrom(writeSegment(createEvents(0, 99)).toByteArray());
+    ByteString payload =
+        ByteString.copyFrom(writeSegment(createEvents(0, LARGE_ROW_COUNT)).toByteArray());
+    MicroBatch expected = readBatch(ALL_ROWS, payload);
 
-    for (int offset = 0; offset <= payload.size(); offset++) {
-      ByteString parts = payload.substring(0, offset).concat(payload.substring(offset));
-      assertRows(readBatch(ALL_ROWS, parts), IntStream.range(0, 99).toArray());
+    for (int offset = 0; offset <= payload.size(); offset += offset < 20 ? 1 : 997) {
+      MicroBatch batch =
+          readBatch(ALL_ROWS, payload.substring(0, offset).concat(payload.substring(offset)));
+      assertThat(batch.resultColumns()).isEqualTo(expected.resultColumns());
+      assertThat(batch.rows().packRows()).isEqualTo(expected.rows().packRows());
     }
   }
 
