@@ -13,6 +13,7 @@ TRACES = TRACES_FILE.read_text().split("\n== ")[1:]
 NANOS_PER_MILLI = 1_000_000
 TICK_MILLIS = 10
 REQUEST_BYTES = 100
+WEIGHT_THRESHOLD = 50
 
 
 class TraceRunner:
@@ -20,7 +21,7 @@ class TraceRunner:
 
     def __init__(self, source_count: int) -> None:
         self.lines: list[str] = []
-        self._sender = RequestSender(list(range(source_count)), 0, self, self)
+        self._sender = RequestSender(list(range(source_count)), WEIGHT_THRESHOLD, 0, self, self)
         self._heartbeats = dict.fromkeys(range(source_count), ProduceResponse(is_healthy=True))
         self._open_indexes: set[int] = set()
         self._blocked_indexes: set[int] = set()

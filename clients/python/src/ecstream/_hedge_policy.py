@@ -39,9 +39,10 @@ class HedgePolicy:
         self._recent_latency_nanos = 0.0
         self._budget_items = _BASE_BUDGET_ITEMS
 
-    def add_peer(self, now: int) -> None:
-        self._peers.append(_Peer(self._baseline_nanos, now))
-        self._stalls.append((0.0, now))
+    def add_peers_up_to(self, peer_count: int, now: int) -> None:
+        while len(self._peers) < peer_count:
+            self._peers.append(_Peer(self._baseline_nanos, now))
+            self._stalls.append((0.0, now))
 
     def record_send(self, index: int, now: int) -> None:
         peer = self._get_peer(index, now)

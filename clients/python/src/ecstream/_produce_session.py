@@ -44,7 +44,13 @@ class ProduceSession:
         self._streams = SourceStreams(nodes)
         self._directory = NodeDirectory(nodes.addresses)
         source_order = self._order_sources(nodes.addresses)
-        self._sender = RequestSender(source_order, opening.committed_sequence, self._streams, self)
+        self._sender = RequestSender(
+            source_order,
+            random.SystemRandom().randrange(100),
+            opening.committed_sequence,
+            self._streams,
+            self,
+        )
         self._sender.poll(0)
         self._refusal = ""
         self._failure: ClientError | None = None
@@ -203,7 +209,7 @@ class ProduceSession:
         self._clock.advance_time()
         now = self._get_clock_nanos()
         addresses = self._nodes.addresses
-        calls, known_addresses = self._sender.calls, self._streams.addresses
+        calls, known_addresses = self._sender.calls.by_index, self._streams.addresses
         if all(calls[known_addresses.index(address)].is_reconnecting() for address in addresses):
             addresses = self._nodes.list_fallback_addresses()
         for index, response in responses:
@@ -226,7 +232,7 @@ class ProduceSession:
         return int(self._clock.seconds * 1e9)
 
     def _describe_source(self, index: int) -> str:
-        problem = self._sender.calls[index].describe_problem(self._get_clock_nanos())
+        problem = self._sender.calls.by_index[index].describe_problem(self._get_clock_nanos())
         return f"source {self._streams.addresses[index]}: {problem}"
 
     def _describe_problem(self) -> str:

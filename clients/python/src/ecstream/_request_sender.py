@@ -8,6 +8,7 @@ from typing import NamedTuple, Protocol
 from ecstream._bundles import RequestFactory
 from ecstream._hedge_policy import HedgePolicy
 from ecstream._source_call import Attempt, SourceCall
+from ecstream._source_call_set import SourceCallSet
 from ecstream.v1.ecstream_pb2 import ProduceResponse
 
 _MAX_ATTEMPT_COUNT = 4096
@@ -40,14 +41,18 @@ class Listener(Protocol):
 
 class RequestSender:
     def __init__(
-        self, source_order: list[int], sequence: int, transport: Transport, listener: Listener
+        self,
+        source_order: list[int],
+        weight_threshold: int,
+        sequence: int,
+        transport: Transport,
+        listener: Listener,
     ) -> None:
         self.committed_sequence = sequence
         # The uncommitted requests, by first sequence.
         self.requests: dict[int, PendingRequest] = {}
-        self.calls = [SourceCall(index) for index in range(len(source_order))]
-        self.active_call = self.calls[source_order[0]]
-        self._calls_by_preference = [self.calls[index] for index in source_order]
+        self.calls = SourceCallSet(source_order, weight_threshold)
+        self.active_call = self.calls.by_rank[0]
         self._transport = transport
         self._listener = listener
         self._policy = HedgePolicy(len(source_order))
@@ -55,15 +60,8 @@ class RequestSender:
         self._sent_sequence = self._backoff_nanos = self._resume_nanos = 0
 
     def replace_sources(self, source_order: list[int], now: int) -> None:
-        while len(self.calls) <= max(source_order):
-            self.calls.append(SourceCall(len(self.calls)))
-            self._policy.add_peer(now)
-        for call in self.calls:
-            if (call in self._calls_by_preference) != (call.index in source_order):
-                if call.is_open:
-                    self._transport.abort_call(call.index)
-                call.record_close("is joining or leaving the cluster", now)
-        self._calls_by_preference = [self.calls[index] for index in source_order]
+        self._policy.add_peers_up_to(max(source_order) + 1, now)
+        self.calls.replace_sources(source_order, self._transport.abort_call, now)
 
     def add_request(self, request: PendingRequest) -> None:
         self.requests[request.first_sequence] = request
@@ -83,12 +81,15 @@ class RequestSender:
             self._listener.on_committed(committed)
 
     def handle_response(self, index: int, response: ProduceResponse, now: int) -> None:
-        call = self.calls[index]
+        call = self.calls.by_index[index]
         self._policy.record_stall(index, call.get_stall_nanos(now), now)
         if response.status == ProduceResponse.STATUS_HEARTBEAT:
             if call.is_reconnecting():
                 self._policy.record_failure(index, now)
+            previous_weights = call.reported_weights
             call.record_heartbeat(response, now)
+            if response.HasField("sources") or call.reported_weights != previous_weights:
+                self.calls.rank_calls()
             if response.is_throttled:
                 self._policy.record_activity(index, now)
             return
@@ -110,18 +111,19 @@ class RequestSender:
         if response.status == ProduceResponse.STATUS_FENCED or (
             response.status == ProduceResponse.STATUS_INVALID
             and response.first_sequence == self.committed_sequence
-            and not any(self.committed_sequence in other.attempts for other in self.calls)
+            and not any(self.committed_sequence in other.attempts for other in self.calls.by_rank)
         ):
             self._listener.on_stopped(response)
         elif not is_committed:
             self._handle_refusal(call, response.message, not was_refusing, now)
 
     def handle_close(self, index: int, reason: str, now: int) -> None:
-        self.calls[index].record_close(reason, now)
+        self.calls.by_index[index].record_close(reason, now)
+        self.calls.rank_calls()
         self._policy.record_failure(index, now)
 
     def poll(self, now: int) -> None:
-        for call in self._calls_by_preference:
+        for call in self.calls.by_rank:
             self._policy.record_stall(call.index, call.get_stall_nanos(now), now)
             if call.try_open(now):
                 self._transport.open_call(call.index)
@@ -144,7 +146,7 @@ class RequestSender:
 
     def _select_source(self, now: int) -> None:
         active, policy = self.active_call, self._policy
-        usable = [call for call in self._calls_by_preference if call.is_usable(now)]
+        usable = [call for call in self.calls.by_rank if call.is_usable(now)]
         if not active.attempts or not active.is_healthy:
             has_failed = active not in usable
             candidates = [call.index for call in usable if has_failed or not call.attempts]
@@ -157,7 +159,7 @@ class RequestSender:
         if not candidates:
             return
         alternative_index = policy.select_peer(candidates, now)
-        assigned = self._calls_by_preference[0]
+        assigned = usable[0]
         age_nanos = active.get_age_nanos(now)
         if policy.try_hedge(active.index, alternative_index, age_nanos, len(active.attempts), now):
             self._activate_source(alternative_index, True, now)
@@ -172,7 +174,7 @@ class RequestSender:
     def _activate_source(self, index: int, is_failover: bool, now: int) -> None:
         previous_index = self.active_call.index
         if index != previous_index:
-            self.active_call = self.calls[index]
+            self.active_call = self.calls.by_index[index]
             self.active_call.wait_start_nanos = now
             if is_failover:
                 self._listener.on_failover(previous_index)

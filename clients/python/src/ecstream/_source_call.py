@@ -20,6 +20,7 @@ class Attempt(NamedTuple):
 class SourceCall:
     def __init__(self, index: int) -> None:
         self.index = index
+        self.source_id = ""
         self.is_healthy = True
         self.wait_start_nanos = self.throttled_nanos = self._progress_nanos = 0
         self._activity_nanos = -_REOPEN_DELAY_NANOS
@@ -32,6 +33,7 @@ class SourceCall:
         self.next_sequence = self._attempt_bytes = 0
         self.is_refusing = self.is_open = self._has_heartbeat = False
         self._credit_bytes: int | None = 0
+        self.reported_weights: dict[str, int] = {}
 
     def try_open(self, now: int) -> bool:
         if self.is_open or now - self._activity_nanos < _REOPEN_DELAY_NANOS:
@@ -53,6 +55,9 @@ class SourceCall:
     def record_heartbeat(self, heartbeat: ProduceResponse, now: int) -> None:
         self.is_healthy, self._activity_nanos, self._close_reason = heartbeat.is_healthy, now, ""
         self._has_heartbeat = True
+        self.reported_weights = {item.source_id: item.weight for item in heartbeat.source_weights}
+        if heartbeat.HasField("sources"):
+            self.source_id = heartbeat.sources.sender_id
         self._credit_bytes = heartbeat.credit_bytes if heartbeat.HasField("credit_bytes") else None
         if heartbeat.is_throttled:
             self.wait_start_nanos = self.throttled_nanos = now

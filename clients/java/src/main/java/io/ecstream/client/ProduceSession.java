@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,7 +70,7 @@ final class ProduceSession
     // The clock of the channels starts at 0, and only the I/O thread may read it.
     this.sender =
         new RequestSender<>(
-            orderSources(nodeIndexes), template.getFirstSequence(), streams, this, 0);
+            orderSources(nodeIndexes), ThreadLocalRandom.current().nextInt(100), template.getFirstSequence(), streams, this, 0);
   }
 
   SendWindow getWindow() {

@@ -6,25 +6,28 @@ import io.ecstream.server.wire.RecordReference;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Counts the sources that use the sinks' credit, from the recent commits of all sources. */
+/** Divides the sinks' credit among the sources, by their recent commits. */
 final class CompetingSources {
   /** Several runs of each source, at the longest run interval. */
   private static final double TIME_CONSTANT_NANOS = 250e6;
 
+  private final String ownId;
   private final Map<String, Double> eventCountsBySource = new TreeMap<>();
   private long decayNanos;
-  private double effectiveCount = 1;
+  private double creditFraction = 1;
 
-  CompetingSources(long nowNanos) {
+  CompetingSources(String ownId, long nowNanos) {
+    this.ownId = ownId;
     decayNanos = nowNanos;
   }
 
   /**
-   * Returns n if n sources have committed equal numbers of events, and at least 1. A source with
-   * few events counts in part.
+   * Returns this source's fraction of the events, because it cannot carry its load with less. The
+   * result is at least the mean of all sources' fractions, weighted by their events, so that a
+   * source can grow beside an overloaded one. That mean is 1/n for n equal sources.
    */
-  double getEffectiveCount() {
-    return effectiveCount;
+  double getCreditFraction() {
+    return creditFraction;
   }
 
   void recordProposal(MetadataState.AppliedProposal proposal, long nowNanos) {
@@ -48,6 +51,6 @@ final class CompetingSources {
       sum += count;
       squareSum += count * count;
     }
-    effectiveCount = eventCountsBySource.isEmpty() ? 1 : sum * sum / squareSum;
+    creditFraction = sum == 0 ? 1 : Math.max(eventCountsBySource.getOrDefault(ownId, 0.0), squareSum / sum) / sum;
   }
 }

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 
 /**
  * The nodes that may hold a source's records, by index, and the order in which they get the next
@@ -25,7 +26,11 @@ final class CopyCandidates {
    */
   private static final long SINK_BIAS_BYTES = 1 << 20;
 
+  /** A slow source comes after the sinks, because its stalls would delay this source's runs too. */
+  private static final long SLOW_SOURCE_BIAS_BYTES = 2 * SINK_BIAS_BYTES;
+
   private final NodeLiveness liveness;
+  private final Predicate<String> isSlowSource;
   private final String sourceId;
 
   /** A node that has left keeps its index, since pending records refer to it. */
@@ -40,7 +45,8 @@ final class CopyCandidates {
   private Set<String> sinkIds = Set.of();
   private long[] unconfirmedBytes = {};
 
-  CopyCandidates(String sourceId, NodeLiveness liveness) {
+  CopyCandidates(String sourceId, NodeLiveness liveness, Predicate<String> isSlowSource) {
+    this.isSlowSource = isSlowSource;
     this.sourceId = sourceId;
     this.liveness = liveness;
   }
@@ -90,9 +96,13 @@ final class CopyCandidates {
   }
 
   private long getCostBytes(int node) {
-    return node == LOCAL_INDEX
-        ? -1
-        : (sinkIds.contains(ids.get(node)) ? SINK_BIAS_BYTES : 0) + unconfirmedBytes[node];
+    if (node == LOCAL_INDEX) {
+      return -1;
+    }
+    String id = ids.get(node);
+    return unconfirmedBytes[node]
+        + (sinkIds.contains(id) ? SINK_BIAS_BYTES : 0)
+        + (isSlowSource.test(id) ? SLOW_SOURCE_BIAS_BYTES : 0);
   }
 
   private boolean isReachable(int node, long nowNanos) {

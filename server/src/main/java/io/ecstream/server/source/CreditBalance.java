@@ -5,8 +5,8 @@ import static io.ecstream.server.runtime.Timeouts.SCORING_OUTAGE_TIMEOUT_NANOS;
 /**
  * The events that a source may add to the order, from the credit of the faster sink.
  *
- * <p>All sources share that credit, and none sees the others' uncommitted events. So each takes an
- * equal part of the unused credit, gradually. A source's copies compete with its pieces for its
+ * <p>All sources share that credit, and none sees the others' uncommitted events. So each takes its
+ * part of the unused credit ({@link CompetingSources}), gradually. A source's copies compete with its pieces for its
  * link, so unsynced events count against that part, but only beyond their recent mean: slow disks
  * and slow commits must not lower the rate (journal/bug-overload-with-many-sources.md).
  */
@@ -78,7 +78,7 @@ final class CreditBalance {
     }
     double unusedCount = (double) (creditEndOffset - endOffset);
     shareCount =
-        Math.max(0, unusedCount / sources.getEffectiveCount() + syncedPerNano * LOOKAHEAD_NANOS);
+        Math.max(0, unusedCount * sources.getCreditFraction() + syncedPerNano * LOOKAHEAD_NANOS);
     eventCount =
         Math.min(
             computeMaxBalance(),

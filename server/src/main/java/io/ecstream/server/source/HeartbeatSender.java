@@ -10,18 +10,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
-/** Tells each Produce call whether this source can commit, its credit, and the active sources. */
+/** Tells each Produce call whether this source can commit, its credit, and the other sources. */
 final class HeartbeatSender {
   private final Environment environment;
   private final ClusterView view;
   private final RunBuilder runs;
+  private final SourceWeights weights;
   private final List<ProduceCall> calls = new ArrayList<>();
   private final Interval interval = Interval.ofNanos(CLIENT_HEARTBEAT_INTERVAL_NANOS);
 
-  HeartbeatSender(Environment environment, ClusterView view, RunBuilder runs) {
+  HeartbeatSender(Environment environment, ClusterView view, RunBuilder runs, SourceWeights weights) {
     this.environment = environment;
     this.view = view;
     this.runs = runs;
+    this.weights = weights;
   }
 
   void addCall(ProduceCall call) {
@@ -39,6 +41,7 @@ final class HeartbeatSender {
         ProduceResponse.newBuilder()
             .setIsHealthy(canCommit.getAsBoolean())
             .setIsThrottled(runs.takeThrottledFlag())
+            .addAllSourceWeights(weights.listReducedWeights())
             .setCreditBytes(
                 Math.min(2 * RunBuilder.MAX_UNCOMMITTED_BYTES, environment.getMaxQueueBytes() / 4)
                     / Math.max(1, busyCount))

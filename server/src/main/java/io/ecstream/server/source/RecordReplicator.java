@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Syncs each new record on two nodes that may hold it together. This source's own disk is one
@@ -56,11 +57,11 @@ final class RecordReplicator {
   private long nextIndex;
   private long lastFinishNanos;
 
-  RecordReplicator(Environment environment, ClusterConfig config, NodeServices services) {
+  RecordReplicator(Environment environment, ClusterConfig config, NodeServices services, Predicate<String> isSlowSource) {
     this.environment = environment;
     this.services = services;
     lastFinishNanos = environment.getNanoTime();
-    candidates = new CopyCandidates(environment.getNodeId(), services.getLiveness());
+    candidates = new CopyCandidates(environment.getNodeId(), services.getLiveness(), isSlowSource);
     policy = new HedgePolicy(0, IDLE_TIME_CONSTANT_NANOS, lastFinishNanos);
     hedgeCounter =
         Counter.builder("ecstream.source.copy.hedges")

@@ -30,6 +30,7 @@ final class RunCommitter {
   private final Environment environment;
   private final MetadataReplica replica;
   private final RecordReplicator replicator;
+  private final SourceWeights weights;
   private final IntConsumer syncListener;
   private final StageTimers stages;
   private final int maxBatchEvents;
@@ -40,10 +41,12 @@ final class RunCommitter {
       ClusterConfig config,
       MetadataReplica replica,
       RecordReplicator replicator,
+      SourceWeights weights,
       IntConsumer syncListener) {
     this.environment = environment;
     this.replica = replica;
     this.replicator = replicator;
+    this.weights = weights;
     this.syncListener = syncListener;
     stages = new StageTimers(environment.getMeterRegistry());
     maxBatchEvents = config.job().getBatchEventLimit();
@@ -72,6 +75,7 @@ final class RunCommitter {
     CommitRecord.Builder command =
         CommitRecord.newBuilder()
             .setRecord(record)
+            .setReport(weights.createReport())
             .setMaxBacklogBytes(replica.getMaxBacklogBytes())
             .setMaxBatchEvents(maxBatchEvents);
     if (record.getHolderIdsCount() == 0) {

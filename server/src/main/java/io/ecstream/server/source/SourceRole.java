@@ -50,6 +50,10 @@ public final class SourceRole implements Role {
   private final ResultBackup resultBackup;
   private final HeartbeatSender heartbeats;
   private final ResultIndexLimit indexLimit;
+  private final LatencyMeter latencyMeter;
+  private final SourceWeights weights;
+  private final LatencyProber prober;
+  private long pollIntervalNanos;
   private BacklogLimiter limiter;
   private SourceListener listener = new SourceListener() {};
 
@@ -67,19 +71,25 @@ public final class SourceRole implements Role {
     limiter =
         new BacklogLimiter(shares, maxBacklogBytes, environment.getMaxQueueBytes(), sourceCount);
     indexLimit = new ResultIndexLimit(replica, environment.getMeterRegistry());
-    replicator = new RecordReplicator(environment, config, services);
+    latencyMeter = new LatencyMeter(environment.getNanoTime());
+    weights = new SourceWeights(environment.getNodeId(), latencyMeter);
+    weights.registerGauges(environment.getMeterRegistry());
+    replica.addProposalListener(
+        proposal -> weights.recordProposal(proposal, environment.getNanoTime()));
+    replicator = new RecordReplicator(environment, config, services, weights::isSlow);
+    prober = new LatencyProber(environment, replica, replicator, latencyMeter, weights);
     resultBackup = new ResultBackup(environment, config, services, storage);
     preparer = new RequestPreparer(replica.getJobs());
     jobDescriber = new JobDescriber(replica);
-    CompetingSources competitors = new CompetingSources(environment.getNanoTime());
+    CompetingSources competitors = new CompetingSources(environment.getNodeId(), environment.getNanoTime());
     replica.addProposalListener(
         proposal -> competitors.recordProposal(proposal, environment.getNanoTime()));
     credit =
         new CreditBalance(
             config.job().getBatchEventLimit(), competitors, environment.getNanoTime());
     runs = new RunBuilder(sourceCount, credit, this::tryDiscardRequest, environment.getNanoTime());
-    committer = new RunCommitter(environment, config, replica, replicator, credit::recordSync);
-    heartbeats = new HeartbeatSender(environment, services.getView(), runs);
+    committer = new RunCommitter(environment, config, replica, replicator, weights, credit::recordSync);
+    heartbeats = new HeartbeatSender(environment, services.getView(), runs, weights);
     services.getView().addListener(this::replaceConfig);
   }
 
@@ -179,10 +189,16 @@ public final class SourceRole implements Role {
     replicator.poll(nowNanos);
     runs.takeRuns(order.getNextOffset(), services.isUpdateChainBehind(), nowNanos)
         .forEach(this::startRun);
-    heartbeats.poll(() -> isActive() && findCommitFailure().isEmpty(), nowNanos);
+    latencyMeter.recordPoll(pollIntervalNanos, nowNanos);
+    weights.poll(nowNanos);
+    if (prober.isProbeDue(nowNanos) && canCommit()) {
+      prober.sendProbe();
+    }
+    heartbeats.poll(this::canCommit, nowNanos);
     resultBackup.poll(nowNanos);
     services.poll(this::isHealthy, nowNanos);
-    return shares.getUncommittedBytes() > 0 ? BUSY_POLL_INTERVAL_NANOS : IDLE_POLL_INTERVAL_NANOS;
+    pollIntervalNanos = shares.getUncommittedBytes() > 0 ? BUSY_POLL_INTERVAL_NANOS : IDLE_POLL_INTERVAL_NANOS;
+    return pollIntervalNanos;
   }
 
   @Override
@@ -271,6 +287,10 @@ public final class SourceRole implements Role {
     resultBackup.replaceConfig(view.getActiveConfig(config.getNodeIds(NodeRole.SINK)));
   }
 
+  private boolean canCommit() {
+    return isActive() && findCommitFailure().isEmpty();
+  }
+
   private boolean isActive() {
     return replica.getState().getMembers().isActive(environment.getNodeId());
   }
@@ -291,9 +311,11 @@ public final class SourceRole implements Role {
     long admissionNanos =
         requests.stream().mapToLong(PendingRequest::arrivalNanos).min().orElseThrow();
     listener.handleRecordStart(admissionNanos);
+    Runnable stopTiming = prober.startTiming();
     committer.commitRun(
         requests,
         end -> {
+          stopTiming.run();
           int committedCount = answerRequests(requests, end.outcome());
           listener.handleRecordEnd(admissionNanos, end.isOrdered() ? committedCount : 0);
         });

@@ -10,6 +10,7 @@ import io.ecstream.server.source.SourceRole;
 import io.ecstream.verify.check.Invariant;
 import java.util.List;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -123,7 +124,7 @@ final class ModelProducer {
     } else if (epoch == 0 && !isStopped) {
       epoch = response.getEpoch();
       nextSequence = response.getCommittedSequence();
-      calls = new ProduceCalls(cluster, source, nextSequence, new Outcomes(), listener);
+      calls = new ProduceCalls(cluster, source, new SplittableRandom(openRequest.getOwnerToken()), nextSequence, new Outcomes(), listener);
       generateRequests();
       handleTick();
     }

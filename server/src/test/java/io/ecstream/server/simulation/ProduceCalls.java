@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
@@ -41,6 +42,7 @@ final class ProduceCalls implements RequestSender.Transport<SubmittedRequest> {
   ProduceCalls(
       SimulatedCluster cluster,
       SimulatedNode assignedSource,
+      RandomGenerator random,
       long committedSequence,
       RequestSender.Listener<SubmittedRequest> outcomes,
       ModelProducer.Listener listener) {
@@ -50,7 +52,8 @@ final class ProduceCalls implements RequestSender.Transport<SubmittedRequest> {
     currentSources = List.copyOf(sources);
     List<Integer> order = new ArrayList<>(IntStream.range(0, sources.size()).boxed().toList());
     Collections.rotate(order, -sources.indexOf(assignedSource));
-    sender = new RequestSender<>(order, committedSequence, this, outcomes, getNowNanos());
+    Collections.shuffle(order.subList(1, order.size()), random);
+    sender = new RequestSender<>(order, random.nextInt(100), committedSequence, this, outcomes, getNowNanos());
   }
 
   void addRequest(SubmittedRequest request) {

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 final class CreditBalanceTest {
   private static final int UNUSED_COUNT = 1000;
 
-  private final CompetingSources sources = new CompetingSources(0);
+  private final CompetingSources sources = new CompetingSources("source-0", 0);
   private final CreditBalance credit = new CreditBalance(10, sources, 0);
   private long nowNanos;
 
@@ -25,6 +25,24 @@ final class CreditBalanceTest {
     }
 
     assertThat(takeEventsFor(60)).isBetween(UNUSED_COUNT / 4 - 5, UNUSED_COUNT / 4 + 5);
+  }
+
+  @Test
+  void aSourceWithMoreLoadTakesAsMuchMoreOfTheUnusedCredit() {
+    for (int index = 0; index < 4; index++) {
+      sources.recordRun("source-" + index, index == 0 ? 300 : 100, 0);
+    }
+
+    assertThat(takeEventsFor(60)).isBetween(UNUSED_COUNT / 2 - 5, UNUSED_COUNT / 2 + 5);
+  }
+
+  @Test
+  void aSourceWithLittleLoadTakesAsMuchAsTheBusyOnes() {
+    for (int index = 0; index < 4; index++) {
+      sources.recordRun("source-" + index, index == 0 ? 1 : 1000, 0);
+    }
+
+    assertThat(takeEventsFor(60)).isBetween(UNUSED_COUNT / 3 - 5, UNUSED_COUNT / 3 + 5);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.ecstream.client.sending;
 import io.ecstream.protocol.HedgePolicy;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.protocol.v1.ProduceResponse.Status;
+import io.ecstream.protocol.v1.SourceWeight;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -20,6 +21,9 @@ import java.util.Map;
  *   <li>as a hedge, if the policy finds its oldest request late, or the source stalls;
  *   <li>to the assigned source, once that has answered everything and is not clearly slower.
  * </ul>
+ *
+ * <p>The assigned source is the first usable one by rank: the producer's order of preference, with
+ * those sources last whose {@link SourceWeight} is too low for it.
  *
  * <p>After a refusal it backs off and probes with one request. journal/client-failover.md gives the
  * reasons, and clients/producer-traces.txt examples that the Python client passes too.
@@ -92,10 +96,12 @@ public final class RequestSender<R extends RequestSender.Request> {
   /**
    * Creates a sender without requests.
    *
-   * @param sourceOrder the index of every source, by preference; the first is the assigned one
+   * @param sourceOrder the index of every source, by preference
+   * @param weightThreshold a random number from 0 to 99; see {@link SourceWeight}
    */
   public RequestSender(
       List<Integer> sourceOrder,
+      int weightThreshold,
       long committedSequence,
       Transport<R> transport,
       Listener<R> listener,
@@ -104,7 +110,7 @@ public final class RequestSender<R extends RequestSender.Request> {
     this.transport = transport;
     this.listener = listener;
     policy = new HedgePolicy(sourceOrder.size(), nowNanos);
-    calls = new SourceCallSet(sourceOrder, nowNanos);
+    calls = new SourceCallSet(sourceOrder, weightThreshold, nowNanos);
     activeCall = calls.listCalls().get(0);
     resumeNanos = nowNanos;
   }
@@ -161,7 +167,11 @@ public final class RequestSender<R extends RequestSender.Request> {
         // The failure lasted until now, and a source that has just started is still slow.
         policy.recordFailure(sourceIndex, nowNanos);
       }
+      List<SourceWeight> previousWeights = call.getReportedWeights();
       call.recordHeartbeat(response, nowNanos);
+      if (response.hasSources() || !previousWeights.equals(call.getReportedWeights())) {
+        calls.rankCalls();
+      }
       if (response.getIsThrottled()) {
         policy.recordActivity(sourceIndex, nowNanos);
       }
@@ -194,6 +204,7 @@ public final class RequestSender<R extends RequestSender.Request> {
   /** Handles the end of a call, whose requests will not be answered but may still commit. */
   public void handleClose(int sourceIndex, String reason, long nowNanos) {
     calls.getCall(sourceIndex).recordClose(reason, nowNanos);
+    calls.rankCalls();
     policy.recordFailure(sourceIndex, nowNanos);
   }
 
@@ -258,7 +269,7 @@ public final class RequestSender<R extends RequestSender.Request> {
     }
     int alternativeIndex = policy.selectPeer(candidates, nowNanos);
     long ageNanos = activeCall.getAgeNanos(nowNanos);
-    SourceCall assignedCall = calls.listCalls().get(0);
+    SourceCall assignedCall = calls.getCall(calls.listUsable(call -> true, nowNanos).get(0));
     if (policy.tryHedge(
         activeIndex, alternativeIndex, ageNanos, activeCall.getAttemptCount(), nowNanos)) {
       activateSource(alternativeIndex, true, nowNanos);

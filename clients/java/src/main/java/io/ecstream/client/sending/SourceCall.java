@@ -1,7 +1,9 @@
 package io.ecstream.client.sending;
 
 import io.ecstream.protocol.v1.ProduceResponse;
+import io.ecstream.protocol.v1.SourceWeight;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,8 @@ final class SourceCall {
 
   private long throttledNanos = Long.MIN_VALUE;
   private @Nullable String closeReason;
+  private String sourceId = "";
+  private List<SourceWeight> reportedWeights = List.of();
 
   SourceCall(int sourceIndex, long nowNanos) {
     this.sourceIndex = sourceIndex;
@@ -81,6 +85,7 @@ final class SourceCall {
     isHealthy = false;
     isRefusing = false;
     hasHeartbeat = false;
+    reportedWeights = List.of();
     activityNanos = nowNanos;
     closeReason = reason;
   }
@@ -90,6 +95,10 @@ final class SourceCall {
     hasHeartbeat = true;
     closeReason = null;
     isHealthy = heartbeat.getIsHealthy();
+    reportedWeights = heartbeat.getSourceWeightsList();
+    if (heartbeat.hasSources()) {
+      sourceId = heartbeat.getSources().getSenderId();
+    }
     creditBytes = heartbeat.hasCreditBytes() ? heartbeat.getCreditBytes() : Long.MAX_VALUE;
     if (heartbeat.getIsThrottled()) {
       throttledNanos = nowNanos;
@@ -126,6 +135,16 @@ final class SourceCall {
     nextSequence = isRefusal ? 0 : nextSequence;
     isRefusing = (isRefusing || isRefusal) && !isIdle();
     return attempt;
+  }
+
+  /** Returns the source's node id, or an empty string while that is unknown. */
+  String getSourceId() {
+    return sourceId;
+  }
+
+  /** Returns the weights of the sources in this call's latest heartbeat. */
+  List<SourceWeight> getReportedWeights() {
+    return reportedWeights;
   }
 
   boolean isLatencySample(Attempt attempt) {

@@ -50,7 +50,7 @@ final class ModelSources
   ModelSources(int sourceCount) {
     sources = IntStream.range(0, sourceCount).mapToObj(index -> new Source()).toList();
     sender =
-        new RequestSender<>(IntStream.range(0, sourceCount).boxed().toList(), 0, this, this, 0);
+        new RequestSender<>(IntStream.range(0, sourceCount).boxed().toList(), 50, 0, this, this, 0);
   }
 
   void runFor(long durationMillis) {

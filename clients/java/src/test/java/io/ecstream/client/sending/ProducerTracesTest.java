@@ -25,6 +25,7 @@ class ProducerTracesTest {
   private static final long NANOS_PER_MILLI = 1_000_000;
   private static final int TICK_MILLIS = 10;
   private static final int REQUEST_BYTES = 100;
+  private static final int WEIGHT_THRESHOLD = 50;
 
   @TestFactory
   Stream<DynamicTest> eachTraceHasTheExpectedOutputs() throws IOException {
@@ -64,7 +65,7 @@ class ProducerTracesTest {
 
     TraceRunner(int sourceCount) {
       List<Integer> indexes = IntStream.range(0, sourceCount).boxed().toList();
-      sender = new RequestSender<>(indexes, 0, this, this, 0);
+      sender = new RequestSender<>(indexes, WEIGHT_THRESHOLD, 0, this, this, 0);
       for (int index : indexes) {
         heartbeats.put(index, ProduceResponse.newBuilder().setIsHealthy(true).build());
       }

@@ -1,0 +1,59 @@
+package io.ecstream.server.source;
+
+/**
+ * Estimates the latency that this source adds to an event: the recent time from the close of a run
+ * to its commit, plus the expected waits for the role thread.
+ *
+ * <p>Those waits are measured by the delay of the polls. A few probes would miss most stalls of a
+ * machine, and an event also waits for its source before its run closes and after its commit.
+ */
+final class LatencyMeter {
+  private static final double RUN_TIME_CONSTANT_NANOS = 500e6;
+
+  /** Limits the effect of one late run where runs are rare. */
+  private static final double MAX_SAMPLE_GAIN = 0.4;
+
+  private static final double STALL_TIME_CONSTANT_NANOS = 1e9;
+
+  /** One long pause is a failure, which producers detect, and says little about the next second. */
+  private static final long MAX_STALL_NANOS = 100_000_000;
+
+  /** How often an event needs the role thread, from its arrival to the end of its dispatch. */
+  private static final int WAITS_PER_EVENT = 8;
+
+  private boolean hasSample;
+  private double runLatencyNanos;
+  private long sampleNanos;
+
+  /** The mean time from a random moment to the end of the stall in which it lies, if any. */
+  private double waitNanos;
+
+  private long pollNanos;
+
+  LatencyMeter(long nowNanos) {
+    pollNanos = nowNanos;
+  }
+
+  void recordRun(long latencyNanos, long nowNanos) {
+    double gain =
+        hasSample
+            ? Math.min(MAX_SAMPLE_GAIN, (double) (nowNanos - sampleNanos) / RUN_TIME_CONSTANT_NANOS)
+            : 1;
+    runLatencyNanos += gain * ((double) latencyNanos - runLatencyNanos);
+    sampleNanos = nowNanos;
+    hasSample = true;
+  }
+
+  /** {@code intervalNanos} is the longest delay that the previous poll has requested. */
+  void recordPoll(long intervalNanos, long nowNanos) {
+    double stallNanos = (double) Math.clamp(nowNanos - pollNanos - intervalNanos, 0, MAX_STALL_NANOS);
+    waitNanos =
+        waitNanos * StrictMath.exp((double) (pollNanos - nowNanos) / STALL_TIME_CONSTANT_NANOS)
+            + stallNanos * stallNanos / (2 * STALL_TIME_CONSTANT_NANOS);
+    pollNanos = nowNanos;
+  }
+
+  long getLatencyNanos() {
+    return (long) (runLatencyNanos + WAITS_PER_EVENT * waitNanos);
+  }
+}

@@ -1,0 +1,169 @@
+package io.ecstream.server.source;
+
+import io.ecstream.protocol.v1.SourceWeight;
+import io.ecstream.server.metadata.MetadataState;
+import io.ecstream.server.runtime.Interval;
+import io.ecstream.server.wire.Command;
+import io.ecstream.server.wire.CommitRecord;
+import io.ecstream.server.wire.LatencyReport;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+
+/**
+ * The weight of each source: the percentage of the producers that prefer it which should use it.
+ * Results leave in one order, so a slow source delays all of them unless its load moves.
+ *
+ * <p>Each source sets its own weight, and publishes it with its latency in its commits, which all
+ * sources apply. The weight falls while that latency is clearly above that of the fastest third
+ * of the sources, and rises otherwise. The median would not do, because a slow source also delays
+ * the one that sends it copies (journal/source-weights.md).
+ */
+final class SourceWeights {
+  private static final int FULL_WEIGHT = 100;
+  private static final int WEIGHT_STEP = 10;
+  private static final long UPDATE_INTERVAL_NANOS = 20_000_000;
+
+  private static final double SLOWDOWN_FACTOR = 1.5;
+  private static final double MARGIN_NANOS = 10e6;
+
+  /** The weight changes at its full rate once the latency is this fraction away from its limit. */
+  private static final double PROPORTIONAL_RANGE = 0.25;
+
+  private static final double MAX_DECREASE_PER_UPDATE = 4;
+  private static final double MAX_INCREASE_PER_UPDATE = 1;
+
+  /** The report of a source that has failed, restarted or left must not stay in force. */
+  private static final long REPORT_TIMEOUT_NANOS = 3_000_000_000L;
+
+  private record Report(LatencyReport figures, int payloadBytes, long timeNanos) {}
+
+  private final String sourceId;
+  private final LatencyMeter meter;
+  private final Map<String, Report> reportsByOtherSource = new TreeMap<>();
+  private final Interval updateInterval = Interval.ofNanos(UPDATE_INTERVAL_NANOS);
+  private double weight = FULL_WEIGHT;
+  private int publishedWeight = FULL_WEIGHT;
+  private boolean isClusterBusy;
+  private boolean hasSlowerPeer;
+  private List<SourceWeight> reducedWeights = List.of();
+
+  SourceWeights(String sourceId, LatencyMeter meter) {
+    this.sourceId = sourceId;
+    this.meter = meter;
+  }
+
+  void registerGauges(MeterRegistry registry) {
+    Gauge.builder("ecstream.source.weight", this::getOwnWeight)
+        .description("The percentage of the producers that prefer this source which should use it")
+        .register(registry);
+    Gauge.builder("ecstream.source.latency", () -> (double) meter.getLatencyNanos() / 1e9)
+        .baseUnit("seconds")
+        .description("The estimate that decides the weight: storing, committing and stalls")
+        .register(registry);
+  }
+
+  void recordProposal(MetadataState.AppliedProposal proposal, long nowNanos) {
+    for (Command command : proposal.commands()) {
+      if (command.getCommitRecord().hasReport()) {
+        recordCommit(command.getCommitRecord(), nowNanos);
+      }
+    }
+  }
+
+  void recordCommit(CommitRecord commit, long nowNanos) {
+    String senderId = commit.getRecord().getId().getSourceId();
+    if (senderId.equals(sourceId)) {
+      publishedWeight = commit.getReport().getWeight();
+      isClusterBusy = false;
+    } else {
+      reportsByOtherSource.put(
+          senderId, new Report(commit.getReport(), commit.getRecord().getPayloadBytes(), nowNanos));
+      isClusterBusy |= commit.getRangesCount() > 0;
+    }
+  }
+
+  void poll(long nowNanos) {
+    if (!updateInterval.tryRestart(nowNanos)) {
+      return;
+    }
+    reportsByOtherSource
+        .values()
+        .removeIf(report -> nowNanos - report.timeNanos() > REPORT_TIMEOUT_NANOS);
+    updateOwnWeight();
+    List<SourceWeight> weights = new ArrayList<>();
+    addIfReduced(weights, sourceId, getOwnWeight());
+    reportsByOtherSource.forEach(
+        (otherId, report) -> addIfReduced(weights, otherId, report.figures().getWeight()));
+    reducedWeights = weights;
+  }
+
+  /** Returns the figures for this source's next commit. */
+  LatencyReport createReport() {
+    return LatencyReport.newBuilder()
+        .setLatencyMicros(meter.getLatencyNanos() / 1_000)
+        .setWeight(getOwnWeight())
+        .build();
+  }
+
+  int getOwnWeight() {
+    return WEIGHT_STEP * (int) Math.ceil(weight / WEIGHT_STEP);
+  }
+
+  /** Returns the sources whose weight is below 100. */
+  List<SourceWeight> listReducedWeights() {
+    return reducedWeights;
+  }
+
+  /** Returns whether {@code nodeId} is another source with a weight below 100. */
+  boolean isSlow(String nodeId) {
+    Report report = reportsByOtherSource.get(nodeId);
+    return report != null && report.figures().getWeight() < FULL_WEIGHT;
+  }
+
+  /**
+   * Returns whether this source must commit even without events: to publish a weight, or because
+   * another source is clearly slower and needs the comparison. Either counts only if other sources
+   * have committed events since its last commit, so that an idle cluster has no probes.
+   */
+  boolean needsProbe() {
+    return isClusterBusy
+        && (Math.min(publishedWeight, getOwnWeight()) < FULL_WEIGHT || hasSlowerPeer);
+  }
+
+  /** Returns the median size of the other sources' latest records, or 0 without any. */
+  int getTypicalPayloadBytes() {
+    int[] sizes =
+        reportsByOtherSource.values().stream().mapToInt(Report::payloadBytes).sorted().toArray();
+    return sizes.length == 0 ? 0 : sizes[sizes.length / 2];
+  }
+
+  private void updateOwnWeight() {
+    long latencyNanos = meter.getLatencyNanos();
+    LongStream otherLatenciesNanos =
+        reportsByOtherSource.values().stream()
+            .mapToLong(report -> 1_000 * report.figures().getLatencyMicros());
+    long[] latenciesNanos =
+        LongStream.concat(LongStream.of(latencyNanos), otherLatenciesNanos).sorted().toArray();
+    hasSlowerPeer =
+        (double) latenciesNanos[latenciesNanos.length - 1] > computeLimitNanos(latencyNanos);
+    double limitNanos = computeLimitNanos(latenciesNanos[(latenciesNanos.length - 1) / 3]);
+    double slack = Math.clamp((1 - (double) latencyNanos / limitNanos) / PROPORTIONAL_RANGE, -1, 1);
+    double maxChange = slack < 0 ? MAX_DECREASE_PER_UPDATE : MAX_INCREASE_PER_UPDATE;
+    weight = Math.clamp(weight + slack * maxChange, 0, FULL_WEIGHT);
+  }
+
+  private static void addIfReduced(List<SourceWeight> weights, String sourceId, int weight) {
+    if (weight < FULL_WEIGHT) {
+      weights.add(SourceWeight.newBuilder().setSourceId(sourceId).setWeight(weight).build());
+    }
+  }
+
+  private static double computeLimitNanos(long referenceNanos) {
+    return MARGIN_NANOS + SLOWDOWN_FACTOR * (double) referenceNanos;
+  }
+}

@@ -1,0 +1,108 @@
+package io.ecstream.server.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ecstream.protocol.v1.SourceWeight;
+import io.ecstream.server.wire.CommitRecord;
+import io.ecstream.server.wire.ProducerRange;
+import io.ecstream.server.wire.RecordId;
+import io.ecstream.server.wire.RecordReference;
+import io.ecstream.server.wire.LatencyReport;
+import org.junit.jupiter.api.Test;
+
+/** One source among others, which all commit every 20 ms. */
+final class SourceWeightsTest {
+  private static final long STEP_NANOS = 20_000_000;
+
+  private final LatencyMeter meter = new LatencyMeter(0);
+  private final SourceWeights weights = new SourceWeights("own", meter);
+  private long nowNanos;
+
+  @Test
+  void theWeightFallsGraduallyWhileTheSourceIsSlowAndRisesMoreSlowly() {
+    runFor(200, 100, 10, 10, 10);
+    assertThat(weights.getOwnWeight()).isEqualTo(60);
+    runFor(400, 100, 10, 10, 10);
+    assertThat(weights.getOwnWeight()).isZero();
+
+    runFor(2_000, 10, 10, 10, 10);
+    assertThat(weights.getOwnWeight()).isBetween(10, 70);
+    runFor(2_000, 10, 10, 10, 10);
+    assertThat(weights.listReducedWeights()).isEmpty();
+  }
+
+  @Test
+  void aSourceKeepsItsWeightIfMostSourcesAreAsSlow() {
+    runFor(2_000, 100, 10, 100, 100);
+
+    assertThat(weights.getOwnWeight()).isEqualTo(100);
+    assertThat(weights.needsProbe()).isFalse();
+  }
+
+  @Test
+  void aSourceWithoutRunsLosesItsWeightIfItsPollsAreLate() {
+    for (int step = 0; step < 100; step++) {
+      nowNanos += STEP_NANOS;
+      meter.recordPoll(1_000_000, nowNanos);
+      recordCommit("other", 10, 100);
+      weights.poll(nowNanos);
+    }
+
+    assertThat(weights.getOwnWeight()).isZero();
+  }
+
+  @Test
+  void aSlowSourceProbesOnlyAfterEventsOfAnotherSource() {
+    runFor(1_000, 100, 10);
+    recordCommit("own", 100, 0);
+    assertThat(weights.needsProbe()).isFalse();
+
+    recordCommit("other", 10, 100);
+    assertThat(weights.needsProbe()).isTrue();
+  }
+
+  @Test
+  void aFastSourceProbesOnlyIfAnotherIsClearlySlower() {
+    runFor(100, 10, 20);
+    assertThat(weights.needsProbe()).isFalse();
+
+    runFor(100, 10, 30);
+    assertThat(weights.needsProbe()).isTrue();
+  }
+
+  @Test
+  void theWeightOfASourceThatStopsCommittingExpires() {
+    recordCommit("failed", 100, 30);
+
+    runFor(2_000, 10);
+    assertThat(weights.listReducedWeights())
+        .containsExactly(SourceWeight.newBuilder().setSourceId("failed").setWeight(30).build());
+    assertThat(weights.isSlow("failed")).isTrue();
+
+    runFor(2_000, 10);
+    assertThat(weights.listReducedWeights()).isEmpty();
+  }
+
+  private void runFor(long durationMillis, long ownMillis, long... otherLatenciesMillis) {
+    for (long endNanos = nowNanos + durationMillis * 1_000_000; nowNanos < endNanos; ) {
+      nowNanos += STEP_NANOS;
+      meter.recordRun(ownMillis * 1_000_000, nowNanos);
+      for (int index = 0; index < otherLatenciesMillis.length; index++) {
+        recordCommit("other-" + index, otherLatenciesMillis[index], 100);
+      }
+      weights.poll(nowNanos);
+    }
+  }
+
+  private void recordCommit(String sourceId, long latencyMillis, int weight) {
+    weights.recordCommit(
+        CommitRecord.newBuilder()
+            .setRecord(
+                RecordReference.newBuilder().setId(RecordId.newBuilder().setSourceId(sourceId)))
+            .addRanges(ProducerRange.getDefaultInstance())
+            .setReport(
+                LatencyReport.newBuilder().setLatencyMicros(1_000 * latencyMillis).setWeight(weight))
+            .build(),
+        nowNanos);
+  }
+}
