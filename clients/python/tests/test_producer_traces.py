@@ -6,7 +6,7 @@ import pytest
 from google.protobuf import text_format
 
 from ecstream._request_sender import PendingRequest, RequestSender
-from ecstream.v1.ecstream_pb2 import ProduceResponse
+from ecstream.v1.ecstream_pb2 import NodeAddress, ProduceResponse
 
 TRACES_FILE = Path(__file__).resolve().parents[2] / "producer-traces.txt"
 TRACES = TRACES_FILE.read_text().split("\n== ")[1:]
@@ -47,6 +47,8 @@ class TraceRunner:
                 self._sender.handle_response(number, response, now)
             case "heartbeat":
                 self._heartbeats[number] = text_format.Parse(text, ProduceResponse())
+            case "identify":
+                self._sender.identify_source(number, text_format.Parse(text, NodeAddress()))
             case "pause":
                 self._heartbeats.pop(number, None)
             case "block":

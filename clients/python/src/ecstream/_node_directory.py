@@ -8,7 +8,7 @@ import grpc
 
 from ecstream._nodes import Nodes
 from ecstream.config import ClientConfig
-from ecstream.v1.ecstream_pb2 import ActiveNodes, ListSinksRequest
+from ecstream.v1.ecstream_pb2 import ActiveNodes, ListSinksRequest, NodeAddress
 
 _POLL_INTERVAL_SECONDS = 0.5
 
@@ -19,6 +19,7 @@ class NodeDirectory:
     def __init__(self, configured_addresses: Sequence[str]) -> None:
         self._configured_addresses = list(configured_addresses)
         self._ids_by_address: dict[str, str] = {}
+        self._nodes_by_id: dict[str, NodeAddress] = {}
         self._advertised_addresses: dict[str, str] = {}
         self._other_lists: dict[str, ActiveNodes] = {}
         self._latest_list = ActiveNodes()
@@ -34,9 +35,14 @@ class NodeDirectory:
             self._ids_by_address[sender_address] = node_list.sender_id
         for node in node_list.nodes:
             self._ids_by_address[node.api_address] = node.id
+            self._nodes_by_id[node.id] = node
             if node.id == node_list.sender_id:
                 self._advertised_addresses[sender_address] = node.api_address
         return self.list_addresses()
+
+    def find_node(self, address: str) -> NodeAddress:
+        """Returns the node that `address` reaches, or an empty message if that is unknown."""
+        return self._nodes_by_id.get(self._ids_by_address.get(address, ""), NodeAddress())
 
     def list_addresses(self) -> list[str]:
         node_lists = [self._latest_list, *self._other_lists.values()]

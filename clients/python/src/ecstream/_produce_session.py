@@ -222,6 +222,10 @@ class ProduceSession:
         if set(addresses) != set(self._nodes.addresses):
             self._sender.replace_sources(self._order_sources(addresses), now)
             self._nodes.set_nodes(addresses)
+        if any(response.HasField("sources") for _, response in responses):
+            for address in addresses:
+                node = self._directory.find_node(address)
+                self._sender.identify_source(known_addresses.index(address), node)
         for index, call in self._streams.take_ended_calls():
             self._sender.handle_close(index, describe_status(call), now)
             is_retryable = self._nodes.record_failure(self._streams.get_node_index(index), call)

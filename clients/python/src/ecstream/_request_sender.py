@@ -9,7 +9,7 @@ from ecstream._bundles import RequestFactory
 from ecstream._hedge_policy import HedgePolicy
 from ecstream._source_call import Attempt, SourceCall
 from ecstream._source_call_set import SourceCallSet
-from ecstream.v1.ecstream_pb2 import ProduceResponse
+from ecstream.v1.ecstream_pb2 import NodeAddress, ProduceResponse
 
 _MAX_ATTEMPT_COUNT = 4096
 _LIMIT_INCREASE_PER_COMMIT = 3
@@ -63,6 +63,11 @@ class RequestSender:
         self._policy.add_peers_up_to(max(source_order) + 1, now)
         self.calls.replace_sources(source_order, self._transport.abort_call, now)
 
+    def identify_source(self, index: int, node: NodeAddress) -> None:
+        call = self.calls.by_index[index]
+        call.source_id, call.zone = node.id, node.zone
+        self.calls.rank_calls()
+
     def add_request(self, request: PendingRequest) -> None:
         self.requests[request.first_sequence] = request
         self._policy.record_item()
@@ -88,7 +93,7 @@ class RequestSender:
                 self._policy.record_failure(index, now)
             previous_weights = call.reported_weights
             call.record_heartbeat(response, now)
-            if response.HasField("sources") or call.reported_weights != previous_weights:
+            if call.reported_weights != previous_weights:
                 self.calls.rank_calls()
             if response.is_throttled:
                 self._policy.record_activity(index, now)
@@ -123,10 +128,14 @@ class RequestSender:
         self._policy.record_failure(index, now)
 
     def poll(self, now: int) -> None:
+        self.calls.mark_needed_calls(self.active_call, bool(self.requests), now)
         for call in self.calls.by_rank:
             self._policy.record_stall(call.index, call.get_stall_nanos(now), now)
             if call.try_open(now):
                 self._transport.open_call(call.index)
+            elif call.try_release(now):
+                self._transport.abort_call(call.index)
+                self.calls.rank_calls()
             elif call.check_timeout(now):
                 self._transport.abort_call(call.index)
                 self.handle_close(call.index, "no response", now)
@@ -159,7 +168,7 @@ class RequestSender:
         if not candidates:
             return
         alternative_index = policy.select_peer(candidates, now)
-        assigned = usable[0]
+        assigned = next(call for call in self.calls.by_rank if call is active or call in usable)
         age_nanos = active.get_age_nanos(now)
         if policy.try_hedge(active.index, alternative_index, age_nanos, len(active.attempts), now):
             self._activate_source(alternative_index, True, now)

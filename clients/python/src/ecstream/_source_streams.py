@@ -16,6 +16,7 @@ from ecstream.v1.ecstream_pb2 import ProduceResponse
 
 # Two full bundles. More would only be sent in vain to a slow source.
 _MAX_QUEUED_REQUESTS = 64
+_HEARTBEAT_HEADER = ("ecstream-heartbeats", "on-demand")
 
 
 def _is_replaceable(response: ProduceResponse) -> bool:
@@ -46,7 +47,7 @@ class SourceStreams:
         messages = prefetch_messages(bundle_requests(self._queues[index]))
         # Its queue is unbounded, but holds at most one response per request in flight.
         self._readers[index] = ResponseReader(
-            produce(messages, metadata=self._nodes.call_metadata),
+            produce(messages, metadata=(*self._nodes.call_metadata, _HEARTBEAT_HEADER)),
             _is_replaceable,
             capacity=math.inf,
         )

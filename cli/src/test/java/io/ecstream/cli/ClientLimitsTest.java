@@ -30,6 +30,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 @Timeout(120)
 @Tag("process")
 class ClientLimitsTest {
+  /** Of producers without the heartbeat header, as those of 0.4.0. */
   private static final int MAX_PRODUCER_COUNT = 2048;
   private static final int CALLS_PER_CONNECTION = 512;
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
@@ -54,7 +55,7 @@ class ClientLimitsTest {
 
       assertThatThrownBy(() -> Producer.open(config, "first"))
           .isInstanceOf(ClientException.class)
-          .hasMessageContaining("a cluster allows 2048 open producers");
+          .hasMessageContaining("a source allows 16384 open producers");
 
       channels.forEach(ManagedChannel::shutdownNow);
       assertThat(producer.send(Event.createUnlabelled("stream", 0, 1, 2))).succeedsWithin(TIMEOUT);

@@ -130,8 +130,7 @@ public final class HedgePolicy {
 
   /**
    * Records that a peer has sent nothing, not even a heartbeat, for {@code stallNanos}. Unlike a
-   * latency, that can be measured at an unused peer and under throttling, so a peer that stalls
-   * repeatedly is left and not tried again until it stops.
+   * latency, that can be measured under throttling, and before an item is late.
    */
   public void recordStall(int peerIndex, long stallNanos, long nowNanos) {
     if (stallNanos == 0) {

@@ -36,6 +36,7 @@ final class NodeChannels implements AutoCloseable {
   private final ClientCredentials credentials;
   private final ClusterIdCheck clusterIdCheck;
   private final boolean hasClusterId;
+  private final boolean connectsOnDemand;
   private final EventLoopGroup eventLoopGroup;
   private final EventLoop eventLoop;
 
@@ -52,11 +53,18 @@ final class NodeChannels implements AutoCloseable {
   private Runnable tickListener = () -> {};
 
   NodeChannels(String roleName, List<String> addresses, ClientConfig config) {
+    this(roleName, addresses, config, false);
+  }
+
+  /** With {@code connectsOnDemand}, a channel connects only once it has a call. */
+  NodeChannels(
+      String roleName, List<String> addresses, ClientConfig config, boolean connectsOnDemand) {
     if (addresses.isEmpty()) {
       throw new IllegalArgumentException(roleName + "Addresses is empty");
     }
     this.credentials = new ClientCredentials(config.tls());
     this.roleName = roleName;
+    this.connectsOnDemand = connectsOnDemand;
     this.configuredAddresses = addresses;
     this.clusterIdCheck = new ClusterIdCheck(config.clusterId(), this::listNodeIndexes);
     this.hasClusterId = config.clusterId() != null;
@@ -300,7 +308,7 @@ final class NodeChannels implements AutoCloseable {
   private void connectChannels() {
     replaceChannels(listDialedAddresses());
     if (!isClosed) {
-      nodes.forEach(node -> node.connectChannels(getClockMillis()));
+      nodes.forEach(node -> node.connectChannels(!connectsOnDemand, getClockMillis()));
     }
   }
 }

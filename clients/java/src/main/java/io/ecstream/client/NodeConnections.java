@@ -77,13 +77,13 @@ final class NodeConnections {
   }
 
   /**
-   * Connects idle channels, and overrides gRPC's reconnect backoff of 1 s to 2 minutes. A failing
+   * Connects idle channels if {@code connectsIdle}, and overrides gRPC's reconnect backoff of 1 s to 2 minutes. A failing
    * channel is replaced if the TLS files have changed, since its certificate may have expired.
    */
-  void connectChannels(long nowMillis) {
+  void connectChannels(boolean connectsIdle, long nowMillis) {
     channels.forEach(
         (connectionIndex, channel) -> {
-          if (channel.getState(true) != ConnectivityState.TRANSIENT_FAILURE) {
+          if (channel.getState(connectsIdle) != ConnectivityState.TRANSIENT_FAILURE) {
             return;
           }
           credentials.reloadFiles(nowMillis);

@@ -23,6 +23,7 @@ import java.util.Set;
 final class NodeDirectory {
   private final List<String> configuredAddresses;
   private final Map<String, String> idsByAddress = new HashMap<>();
+  private final Map<String, NodeAddress> nodesById = new HashMap<>();
 
   /** By the address that reaches a node: the address that this node lists for itself. */
   private final Map<String, String> advertisedAddresses = new HashMap<>();
@@ -49,11 +50,18 @@ final class NodeDirectory {
     }
     for (NodeAddress node : list.getNodesList()) {
       idsByAddress.put(node.getApiAddress(), node.getId());
+      nodesById.put(node.getId(), node);
       if (node.getId().equals(list.getSenderId())) {
         advertisedAddresses.put(senderAddress, node.getApiAddress());
       }
     }
     return listAddresses();
+  }
+
+  /** Returns the node that {@code address} reaches, or an empty message if that is unknown. */
+  NodeAddress findNode(String address) {
+    return nodesById.getOrDefault(
+        idsByAddress.getOrDefault(address, ""), NodeAddress.getDefaultInstance());
   }
 
   private List<String> listAddresses() {

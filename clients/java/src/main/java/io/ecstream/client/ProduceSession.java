@@ -140,6 +140,9 @@ final class ProduceSession
           directory.recordList(channels.getAddress(sourceIndex), response.getSources());
       channels.setNodes(addresses);
       replaceSources(addresses.stream().map(channels::getNodeIndex).toList());
+      for (String address : addresses) {
+        sender.identifySource(channels.getNodeIndex(address), directory.findNode(address));
+      }
     }
     schedulePoll();
   }

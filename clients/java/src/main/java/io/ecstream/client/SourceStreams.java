@@ -1,6 +1,7 @@
 package io.ecstream.client;
 
 import io.ecstream.client.sending.RequestSender;
+import io.ecstream.protocol.HeartbeatHeader;
 import io.ecstream.protocol.v1.IngestGrpc;
 import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.protocol.v1.ProduceResponse;
@@ -53,13 +54,13 @@ final class SourceStreams implements RequestSender.Transport<PendingRequest> {
             IngestGrpc.getProduceMethod(),
             CallOptions.DEFAULT.withOnReadyThreshold(MAX_BUFFERED_BYTES));
     calls.put(sourceIndex, call);
-    call.start(new CallListener(sourceIndex, call), new Metadata());
+    call.start(new CallListener(sourceIndex, call), HeartbeatHeader.createOnDemandHeaders());
     call.request(Integer.MAX_VALUE);
   }
 
   @Override
   public void abortCall(int sourceIndex) {
-    Objects.requireNonNull(calls.remove(sourceIndex)).cancel("the call timed out", null);
+    Objects.requireNonNull(calls.remove(sourceIndex)).cancel("the call has timed out or is not needed", null);
     channels.replaceConnection(sourceIndex);
   }
 

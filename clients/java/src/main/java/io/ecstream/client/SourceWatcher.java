@@ -1,5 +1,6 @@
 package io.ecstream.client;
 
+import io.ecstream.protocol.HeartbeatHeader;
 import io.ecstream.protocol.v1.IngestGrpc;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.grpc.CallOptions;
@@ -63,7 +64,7 @@ final class SourceWatcher {
             watchedNodeIndexes.remove(nodeIndex);
           }
         },
-        new Metadata());
+        HeartbeatHeader.createOnDemandHeaders());
     call.request(Integer.MAX_VALUE);
   }
 }

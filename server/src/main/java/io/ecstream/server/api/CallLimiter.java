@@ -1,6 +1,7 @@
 package io.ecstream.server.api;
 
 import io.ecstream.protocol.ClientLimits;
+import io.ecstream.protocol.HeartbeatHeader;
 import io.ecstream.protocol.v1.IngestGrpc;
 import io.ecstream.protocol.v1.OpenProducerRequest;
 import io.ecstream.protocol.v1.ResultsGrpc;
@@ -22,10 +23,16 @@ import java.util.concurrent.Semaphore;
  * producers and subscribers are refused below that bound, so that open ones can replace a call.
  */
 public final class CallLimiter implements ServerInterceptor {
-  /** Each producer has one Produce call to every source, so this is the cluster's limit too. */
-  static final int MAX_PRODUCER_COUNT = 2048;
+  /** A producer has calls to two sources, so the cluster's limit grows with the sources. */
+  private static final int MAX_PRODUCER_COUNT = 16_384;
 
-  private static final int MAX_CALL_COUNT = MAX_PRODUCER_COUNT + MAX_PRODUCER_COUNT / 8;
+  /** Has room for the producers of a failed source, which are most with three sources. */
+  private static final int MAX_PRODUCE_CALL_COUNT = MAX_PRODUCER_COUNT * 3 / 2;
+
+  /** A Produce call that needs a heartbeat every 20 ms counts as this many. */
+  private static final int PERIODIC_HEARTBEAT_PERMITS = 8;
+
+  private static final int MAX_CALL_COUNT = 2304;
   private static final int SMALL_BUFFER_BYTES = 256 << 10;
   private static final String PRODUCE_METHOD = IngestGrpc.getProduceMethod().getFullMethodName();
   private static final String SUBSCRIBE_METHOD =
@@ -33,8 +40,8 @@ public final class CallLimiter implements ServerInterceptor {
 
   private static final Status TOO_MANY_PRODUCERS =
       ClientLimits.createRefusal(
-          "a cluster allows %d open producers, with any number of sources; close one, or send more events through each"
-              .formatted(MAX_PRODUCER_COUNT));
+          "a source allows %d open producers, and each producer uses two sources; add sources, or close a producer. One of release 0.4.0 or earlier counts as %d, at every source"
+              .formatted(MAX_PRODUCER_COUNT, PERIODIC_HEARTBEAT_PERMITS));
 
   private final SubscriberBudget subscriberBudget;
   private final Map<String, Semaphore> permitsByMethod = new ConcurrentHashMap<>();
@@ -51,7 +58,11 @@ public final class CallLimiter implements ServerInterceptor {
       ServerCallHandler<RequestT, ResponseT> next) {
     String method = call.getMethodDescriptor().getFullMethodName();
     Semaphore permits = getPermits(method);
-    if (!permits.tryAcquire()) {
+    int permitCount =
+        method.equals(PRODUCE_METHOD) && !HeartbeatHeader.isOnDemand(headers)
+            ? PERIODIC_HEARTBEAT_PERMITS
+            : 1;
+    if (!permits.tryAcquire(permitCount)) {
       call.close(
           Status.RESOURCE_EXHAUSTED.withDescription(
               "this node has its limit of %d open calls of %s; close other clients or retry"
@@ -119,7 +130,7 @@ public final class CallLimiter implements ServerInterceptor {
 
       private void releaseCall() {
         share.releaseUnits();
-        permits.release();
+        permits.release(permitCount);
       }
     };
   }
@@ -127,7 +138,7 @@ public final class CallLimiter implements ServerInterceptor {
   /** An open producer also calls OpenProducer, to store its cursor or to fence itself. */
   private Status checkProducerLimit(OpenProducerRequest request) {
     boolean isNewProducer = !request.hasCursorUpdate() && request.getExpectedOwnerToken() == 0;
-    int producerCount = MAX_CALL_COUNT - getPermits(PRODUCE_METHOD).availablePermits();
+    int producerCount = MAX_PRODUCE_CALL_COUNT - getPermits(PRODUCE_METHOD).availablePermits();
     return isNewProducer && producerCount >= MAX_PRODUCER_COUNT ? TOO_MANY_PRODUCERS : Status.OK;
   }
 
@@ -136,6 +147,9 @@ public final class CallLimiter implements ServerInterceptor {
   }
 
   private int getMaxCallCount(String method) {
+    if (method.equals(PRODUCE_METHOD)) {
+      return MAX_PRODUCE_CALL_COUNT;
+    }
     return method.equals(SUBSCRIBE_METHOD) ? subscriberBudget.getMaxCallCount() : MAX_CALL_COUNT;
   }
 }

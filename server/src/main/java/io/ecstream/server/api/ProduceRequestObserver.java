@@ -73,7 +73,7 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
             new GrpcResponseStream<>(
                 observer, RESPONSE_BUFFER_BYTES, () -> environment.execute(this::requestMore)),
             environment::execute);
-    call = new ProduceCall(responses);
+    call = new ProduceCall(responses, HeartbeatModeInterceptor.IS_ON_DEMAND.get());
     observer.disableAutoRequest();
     observer.request(READ_AHEAD_REQUESTS);
     environment.execute(() -> source.registerCall(call));

@@ -138,6 +138,7 @@ public final class ClusterView {
       active.addNodes(
           NodeAddress.newBuilder()
               .setId(node.id())
+              .setZone(node.getZoneOrHost())
               .setApiAddress(Objects.toString(node.apiAddress(), "")));
     }
     activeNodes = active.build();

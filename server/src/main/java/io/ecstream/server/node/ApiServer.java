@@ -6,6 +6,7 @@ import io.ecstream.server.api.ApiTrafficMetrics;
 import io.ecstream.server.api.CallLimiter;
 import io.ecstream.server.api.ClusterIdInterceptor;
 import io.ecstream.server.api.ConnectionTracker;
+import io.ecstream.server.api.HeartbeatModeInterceptor;
 import io.ecstream.server.security.AuthorizationInterceptor;
 import io.ecstream.server.security.CurrentServerContext;
 import io.ecstream.server.security.NodeCertificates;
@@ -83,6 +84,7 @@ final class ApiServer {
             .addTransportFilter(connectionTracker)
             .intercept(messageLimiter)
             .intercept(connectionTracker)
+            .intercept(new HeartbeatModeInterceptor())
             .intercept(new CallLimiter(ApiLimits.BUDGET_BYTES))
             .intercept(new ClusterIdInterceptor(clusterId))
             .flowControlWindow(ApiLimits.FLOW_CONTROL_WINDOW_BYTES)

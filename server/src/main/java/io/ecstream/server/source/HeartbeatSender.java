@@ -10,16 +10,24 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
-/** Tells each Produce call whether this source can commit, its credit, and the other sources. */
+/**
+ * Tells each Produce call whether this source can commit, its credit, and the other sources. {@link
+ * ProduceCall#isHeartbeatDue} says when. A call without requests gets only the changes.
+ */
 final class HeartbeatSender {
+  /** Spreads a change over time, since a burst to all idle calls would stall the role thread. */
+  private static final int IDLE_UPDATES_PER_INTERVAL = 128;
+
   private final Environment environment;
   private final ClusterView view;
   private final RunBuilder runs;
   private final SourceWeights weights;
   private final List<ProduceCall> calls = new ArrayList<>();
   private final Interval interval = Interval.ofNanos(CLIENT_HEARTBEAT_INTERVAL_NANOS);
+  private int updateIndex;
 
-  HeartbeatSender(Environment environment, ClusterView view, RunBuilder runs, SourceWeights weights) {
+  HeartbeatSender(
+      Environment environment, ClusterView view, RunBuilder runs, SourceWeights weights) {
     this.environment = environment;
     this.view = view;
     this.runs = runs;
@@ -46,6 +54,18 @@ final class HeartbeatSender {
                 Math.min(2 * RunBuilder.MAX_UNCOMMITTED_BYTES, environment.getMaxQueueBytes() / 4)
                     / Math.max(1, busyCount))
             .build();
-    calls.forEach(call -> call.sendHeartbeat(heartbeat, view.getActiveNodes()));
+    for (ProduceCall call : calls) {
+      if (call.isHeartbeatDue(heartbeat)) {
+        call.sendHeartbeat(heartbeat, view.getActiveNodes());
+      }
+      call.startInterval();
+    }
+    for (int count = Math.min(IDLE_UPDATES_PER_INTERVAL, calls.size()); count > 0; count--) {
+      updateIndex = (updateIndex + 1) % calls.size();
+      ProduceCall call = calls.get(updateIndex);
+      if (call.isOutdated(heartbeat) || call.lacksSources(view.getActiveNodes())) {
+        call.sendHeartbeat(heartbeat, view.getActiveNodes());
+      }
+    }
   }
 }

@@ -12,16 +12,28 @@ import org.jspecify.annotations.Nullable;
 public final class ProduceCall {
   private final ResponseStream<ProduceResponse> responses;
 
+  private final boolean hasOnDemandHeartbeats;
+
   /** The first refused request that has not been sent again. */
   private @Nullable ProducerRange refusedRange;
 
+  private @Nullable ProduceResponse sentHeartbeat;
   private long receivedCount;
+
+  /** The value of {@link #receivedCount} at the start of the current heartbeat interval. */
+  private long earlierReceivedCount;
+
   private long sentEpoch;
   private int unansweredCount;
   private boolean isInputFinished;
 
   public ProduceCall(ResponseStream<ProduceResponse> responses) {
+    this(responses, false);
+  }
+
+  public ProduceCall(ResponseStream<ProduceResponse> responses, boolean hasOnDemandHeartbeats) {
     this.responses = responses;
+    this.hasOnDemandHeartbeats = hasOnDemandHeartbeats;
   }
 
   /** Ends the call as soon as every request has its response. */
@@ -70,6 +82,42 @@ public final class ProduceCall {
     return unansweredCount;
   }
 
+  /**
+   * Returns whether to send {@code heartbeat} at the end of the current interval. On demand, that
+   * is so for a new call, while a request of an earlier interval is unanswered, and if a call with
+   * new requests is throttled or has outdated figures. So a prompt answer needs no heartbeat.
+   */
+  boolean isHeartbeatDue(ProduceResponse heartbeat) {
+    if (!hasOnDemandHeartbeats
+        || sentHeartbeat == null
+        || receivedCount - unansweredCount < earlierReceivedCount) {
+      return true;
+    }
+    if (receivedCount == earlierReceivedCount) {
+      return false;
+    }
+    long sentBytes = sentHeartbeat.getCreditBytes();
+    long creditBytes = heartbeat.getCreditBytes();
+    return (heartbeat.getIsThrottled() && unansweredCount > 0)
+        || Math.max(sentBytes, creditBytes) >= 2 * Math.min(sentBytes, creditBytes)
+        || isOutdated(heartbeat);
+  }
+
+  void startInterval() {
+    earlierReceivedCount = receivedCount;
+  }
+
+  /** Returns whether the producer would choose among the sources differently after this one. */
+  boolean isOutdated(ProduceResponse heartbeat) {
+    return sentHeartbeat == null
+        || sentHeartbeat.getIsHealthy() != heartbeat.getIsHealthy()
+        || !sentHeartbeat.getSourceWeightsList().equals(heartbeat.getSourceWeightsList());
+  }
+
+  boolean lacksSources(ActiveNodes sources) {
+    return sources.getEpoch() > sentEpoch;
+  }
+
   void sendHeartbeat(ProduceResponse heartbeat, ActiveNodes sources) {
     if (!responses.isReady()) {
       return;
@@ -79,7 +127,8 @@ public final class ProduceCall {
         heartbeat.toBuilder()
             .setIsThrottled(heartbeat.getIsThrottled() && unansweredCount > 0)
             .setReceivedRequestCount(receivedCount);
-    if (sources.getEpoch() > sentEpoch) {
+    sentHeartbeat = heartbeat;
+    if (lacksSources(sources)) {
       sentEpoch = sources.getEpoch();
       response.setSources(sources);
     }

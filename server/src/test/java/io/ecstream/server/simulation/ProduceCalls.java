@@ -3,6 +3,7 @@ package io.ecstream.server.simulation;
 import io.ecstream.client.sending.RequestSender;
 import io.ecstream.config.NodeRole;
 import io.ecstream.protocol.v1.ActiveNodes;
+import io.ecstream.protocol.v1.NodeAddress;
 import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.server.simulation.SubmittedRequest.Attempts;
@@ -110,6 +111,9 @@ final class ProduceCalls implements RequestSender.Transport<SubmittedRequest> {
       Collections.shuffle(order, cluster.random);
       sender.replaceSources(order, getNowNanos());
     }
+    for (NodeAddress node : list.getNodesList()) {
+      sender.identifySource(sources.indexOf(cluster.getNode(node.getId())), node);
+    }
   }
 
   private void pollSender() {
@@ -140,7 +144,7 @@ final class ProduceCalls implements RequestSender.Transport<SubmittedRequest> {
               sources.get(sourceIndex),
               this::handleResponse,
               status -> handleClose(status.toString()));
-      serverCall = new ProduceCall(call);
+      serverCall = new ProduceCall(call, /* hasOnDemandHeartbeats= */ true);
       call.sendToServer(SourceRole.class, role -> role.registerCall(serverCall));
     }
 

@@ -1,6 +1,7 @@
 package io.ecstream.client.sending;
 
 import io.ecstream.protocol.HedgePolicy;
+import io.ecstream.protocol.v1.NodeAddress;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.protocol.v1.ProduceResponse.Status;
 import io.ecstream.protocol.v1.SourceWeight;
@@ -11,8 +12,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Drives a producer's requests to their commit. It keeps a call to every source, and sends to one,
- * the active source. When that changes, every uncommitted request that the new call lacks is
+ * Drives a producer's requests to their commit. It keeps calls to two working sources ({@link
+ * SourceCallSet}), and sends to one, the active source. When that changes, every uncommitted request that the new call lacks is
  * repeated there. Nothing is cancelled, and the first commit counts. The active source changes:
  *
  * <ul>
@@ -50,7 +51,7 @@ public final class RequestSender<R extends RequestSender.Request> {
   public interface Transport<R> {
     void openCall(int sourceIndex);
 
-    /** Ends the call without further responses, and replaces its connection. */
+    /** Ends the call without further responses, and closes its connection. */
     void abortCall(int sourceIndex);
 
     /** Returns false, and sends nothing, if the call's buffer is full. */
@@ -124,6 +125,12 @@ public final class RequestSender<R extends RequestSender.Request> {
     calls.replaceSources(sourceOrder, transport::abortCall, nowNanos);
   }
 
+  /** Records which node a source index reaches, as the sources' lists say. */
+  public void identifySource(int sourceIndex, NodeAddress node) {
+    calls.getCall(sourceIndex).identifySource(node.getId(), node.getZone());
+    calls.rankCalls();
+  }
+
   /** Adds the request that follows the previous one. */
   public void addRequest(R request) {
     requests.put(request.getFirstSequence(), request);
@@ -169,7 +176,7 @@ public final class RequestSender<R extends RequestSender.Request> {
       }
       List<SourceWeight> previousWeights = call.getReportedWeights();
       call.recordHeartbeat(response, nowNanos);
-      if (response.hasSources() || !previousWeights.equals(call.getReportedWeights())) {
+      if (!previousWeights.equals(call.getReportedWeights())) {
         calls.rankCalls();
       }
       if (response.getIsThrottled()) {
@@ -209,10 +216,14 @@ public final class RequestSender<R extends RequestSender.Request> {
   }
 
   public void poll(long nowNanos) {
+    calls.markNeededCalls(activeCall, hasRequests(), nowNanos);
     for (SourceCall call : calls.listCalls()) {
       policy.recordStall(call.sourceIndex, call.getStallNanos(nowNanos), nowNanos);
       if (call.tryOpen(nowNanos)) {
         transport.openCall(call.sourceIndex);
+      } else if (call.tryRelease(nowNanos)) {
+        transport.abortCall(call.sourceIndex);
+        calls.rankCalls();
       } else if (call.checkTimeout(nowNanos)) {
         transport.abortCall(call.sourceIndex);
         handleClose(call.sourceIndex, "no response", nowNanos);
@@ -269,7 +280,11 @@ public final class RequestSender<R extends RequestSender.Request> {
     }
     int alternativeIndex = policy.selectPeer(candidates, nowNanos);
     long ageNanos = activeCall.getAgeNanos(nowNanos);
-    SourceCall assignedCall = calls.getCall(calls.listUsable(call -> true, nowNanos).get(0));
+    SourceCall assignedCall = 
+        calls.listCalls().stream()
+            .filter(call -> call.equals(activeCall) || call.isUsable(nowNanos))
+            .findFirst()
+            .orElseThrow();
     if (policy.tryHedge(
         activeIndex, alternativeIndex, ageNanos, activeCall.getAttemptCount(), nowNanos)) {
       activateSource(alternativeIndex, true, nowNanos);

@@ -7,12 +7,26 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** What a producer knows about its Produce call to one source, which is reopened when it ends. */
+/**
+ * What a producer knows about its Produce call to one source, which is open while it is needed.
+ *
+ * <p>The source sends heartbeats regularly only while it has unanswered requests of the call. So
+ * the silence of an idle call means nothing, and its failure shows at the next request.
+ */
 final class SourceCall {
   private static final long REOPEN_DELAY_NANOS = 20_000_000;
 
   /** Two missed heartbeats. Exceeds their interval plus what a pause of this process counts. */
   private static final long INACTIVITY_TIMEOUT_NANOS = 50_000_000;
+
+  /** The first heartbeat for a request comes two intervals after its arrival. */
+  private static final long FIRST_RESPONSE_TIMEOUT_NANOS = 100_000_000;
+
+  /** A call that is connecting or unhealthy for this long needs a substitute. */
+  private static final long SUBSTITUTION_DELAY_NANOS = 200_000_000;
+
+  /** An unneeded call stays open for this long, so that each stall does not cost a connection. */
+  private static final long RELEASE_DELAY_NANOS = 1_000_000_000;
 
   /** After this long, a new connection recovers sooner than TCP retransmission. */
   private static final long CONNECTION_TIMEOUT_NANOS = 2_000_000_000L;
@@ -36,9 +50,19 @@ final class SourceCall {
   private long creditBytes;
   private long nextSequence;
   private boolean isOpen;
-  private boolean isHealthy = true;
+  private boolean isHealthy;
   private boolean isRefusing;
   private boolean hasHeartbeat;
+
+  /** The requests that the source had received at its latest heartbeat. */
+  private long receivedCount;
+
+  private long answerCount;
+  private long neededNanos;
+
+  /** Since when the call has been opening or unhealthy. */
+  private long unhealthyNanos;
+
   private long activityNanos;
   private long progressNanos;
   private long answerTimeoutNanos = CONNECTION_TIMEOUT_NANOS;
@@ -49,20 +73,46 @@ final class SourceCall {
   private long throttledNanos = Long.MIN_VALUE;
   private @Nullable String closeReason;
   private String sourceId = "";
+  private String zone = "";
   private List<SourceWeight> reportedWeights = List.of();
 
   SourceCall(int sourceIndex, long nowNanos) {
     this.sourceIndex = sourceIndex;
     activityNanos = nowNanos - REOPEN_DELAY_NANOS;
     waitStartNanos = nowNanos;
+    neededNanos = nowNanos - RELEASE_DELAY_NANOS;
+  }
+
+  /** Allows a request before the first heartbeat. */
+  void presumeHealthy() {
+    isHealthy = true;
+  }
+
+  void identifySource(String sourceId, String zone) {
+    this.sourceId = sourceId;
+    this.zone = zone;
+  }
+
+  void markNeeded(long nowNanos) {
+    neededNanos = nowNanos;
   }
 
   boolean tryOpen(long nowNanos) {
-    if (isOpen || nowNanos - activityNanos < REOPEN_DELAY_NANOS) {
+    if (isOpen || neededNanos != nowNanos || nowNanos - activityNanos < REOPEN_DELAY_NANOS) {
       return false;
     }
     isOpen = true;
     activityNanos = nowNanos;
+    unhealthyNanos = nowNanos;
+    return true;
+  }
+
+  /** Returns whether the call is no longer needed, and if so records its end. */
+  boolean tryRelease(long nowNanos) {
+    if (!isOpen || nowNanos - neededNanos < RELEASE_DELAY_NANOS) {
+      return false;
+    }
+    resetCall();
     return true;
   }
 
@@ -73,10 +123,18 @@ final class SourceCall {
       answerTimeoutNanos = Math.min(MAX_ANSWER_TIMEOUT_NANOS, 2 * answerTimeoutNanos);
       return true;
     }
-    return isOpen && nowNanos - activityNanos >= CONNECTION_TIMEOUT_NANOS;
+    return isOpen && isHeartbeatExpected() && nowNanos - activityNanos >= CONNECTION_TIMEOUT_NANOS;
   }
 
   void recordClose(String reason, long nowNanos) {
+    resetCall();
+    activityNanos = nowNanos;
+    closeReason = reason;
+  }
+
+  private void resetCall() {
+    receivedCount = 0;
+    answerCount = 0;
     attempts.clear();
     attemptBytes = 0;
     creditBytes = 0;
@@ -86,19 +144,16 @@ final class SourceCall {
     isRefusing = false;
     hasHeartbeat = false;
     reportedWeights = List.of();
-    activityNanos = nowNanos;
-    closeReason = reason;
   }
 
   void recordHeartbeat(ProduceResponse heartbeat, long nowNanos) {
     activityNanos = nowNanos;
     hasHeartbeat = true;
     closeReason = null;
+    unhealthyNanos = isHealthy ? nowNanos : unhealthyNanos;
     isHealthy = heartbeat.getIsHealthy();
+    receivedCount = heartbeat.getReceivedRequestCount();
     reportedWeights = heartbeat.getSourceWeightsList();
-    if (heartbeat.hasSources()) {
-      sourceId = heartbeat.getSources().getSenderId();
-    }
     creditBytes = heartbeat.hasCreditBytes() ? heartbeat.getCreditBytes() : Long.MAX_VALUE;
     if (heartbeat.getIsThrottled()) {
       throttledNanos = nowNanos;
@@ -130,6 +185,7 @@ final class SourceCall {
   @Nullable Attempt recordAnswer(long firstSequence, boolean isRefusal, long nowNanos) {
     activityNanos = nowNanos;
     progressNanos = nowNanos;
+    answerCount++;
     Attempt attempt = attempts.remove(firstSequence);
     attemptBytes -= attempt == null ? 0 : attempt.byteCount();
     nextSequence = isRefusal ? 0 : nextSequence;
@@ -140,6 +196,14 @@ final class SourceCall {
   /** Returns the source's node id, or an empty string while that is unknown. */
   String getSourceId() {
     return sourceId;
+  }
+
+  boolean isIdentified() {
+    return !sourceId.isEmpty();
+  }
+
+  String getZone() {
+    return zone;
   }
 
   /** Returns the weights of the sources in this call's latest heartbeat. */
@@ -173,9 +237,9 @@ final class SourceCall {
     return nowNanos - attempts.values().iterator().next().sentNanos() > OVERLOAD_TIMEOUT_NANOS;
   }
 
-  /** Returns for how long an established call has been unresponsive, or 0. */
+  /** Returns for how long an established call has lacked an expected heartbeat, or 0. */
   long getStallNanos(long nowNanos) {
-    return hasHeartbeat && !isResponsive(nowNanos) ? nowNanos - activityNanos : 0;
+    return hasHeartbeat && isHeartbeatExpected() && !isResponsive(nowNanos) ? nowNanos - activityNanos : 0;
   }
 
   boolean hasAttempt(long firstSequence) {
@@ -207,6 +271,17 @@ final class SourceCall {
     return isOpen && isHealthy && !isRefusing && isResponsive(nowNanos);
   }
 
+  /** Returns whether the producer needs a call to a further source in place of this one. */
+  boolean hasFailed(boolean requiresHealth, long nowNanos) {
+    if (!isOpen || isReconnecting()) {
+      return isReconnecting();
+    }
+    boolean isOverdue = nowNanos - unhealthyNanos >= SUBSTITUTION_DELAY_NANOS;
+    return hasHeartbeat
+        ? !isResponsive(nowNanos) || (requiresHealth && !isHealthy && isOverdue)
+        : isOverdue;
+  }
+
   /** One request is always allowed, which is all that a call sends before its first heartbeat. */
   boolean canSend(long byteCount) {
     return isOpen && !isRefusing && (isIdle() || attemptBytes + byteCount <= creditBytes);
@@ -223,6 +298,13 @@ final class SourceCall {
   }
 
   private boolean isResponsive(long nowNanos) {
-    return nowNanos - activityNanos < INACTIVITY_TIMEOUT_NANOS;
+    return isHeartbeatExpected()
+        ? nowNanos - activityNanos < INACTIVITY_TIMEOUT_NANOS
+        : isIdle()
+            || nowNanos - Math.max(activityNanos, progressNanos) < FIRST_RESPONSE_TIMEOUT_NANOS;
+  }
+
+  private boolean isHeartbeatExpected() {
+    return !hasHeartbeat || receivedCount > answerCount;
   }
 }

@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 
-/** A producer's calls, by source index, and its preference among the current sources. */
+/** A producer's calls, by source index: their ranks, and which of them must be open. */
 final class SourceCallSet {
   private final List<SourceCall> calls = new ArrayList<>();
   private final int weightThreshold;
@@ -22,6 +22,7 @@ final class SourceCallSet {
     addCalls(sourceOrder, nowNanos);
     callsByPreference = sourceOrder.stream().map(calls::get).toList();
     callsByRank = callsByPreference;
+    callsByRank.get(0).presumeHealthy();
   }
 
   /**
@@ -60,6 +61,41 @@ final class SourceCallSet {
             .toList();
   }
 
+  /**
+   * Marks the calls that must be open:
+   *
+   * <ul>
+   *   <li>by rank up to the first that has not failed, and likewise up to a standby, which is in
+   *       another zone if possible;
+   *   <li>the active call, and any with unanswered requests;
+   *   <li>those to addresses that the sources do not list, such as proxies, to learn their ids.
+   * </ul>
+   */
+  void markNeededCalls(SourceCall activeCall, boolean hasRequests, long nowNanos) {
+    boolean hasIds = false;
+    boolean hasUsableCall = false;
+    for (SourceCall call : callsByRank) {
+      hasIds |= call.isIdentified();
+      hasUsableCall |= call.isUsable(nowNanos);
+    }
+    for (SourceCall call : callsByRank) {
+      if (call.equals(activeCall) || !call.isIdle() || (hasIds && !call.isIdentified())) {
+        call.markNeeded(nowNanos);
+      }
+    }
+    // An outage of all sources must not make every idle producer call all of them.
+    boolean requiresHealth = hasRequests || hasUsableCall;
+    int firstRank = markUntilWorking(0, call -> true, requiresHealth, nowNanos);
+    if (firstRank < callsByRank.size()) {
+      String zone = callsByRank.get(firstRank).getZone();
+      Predicate<SourceCall> isRemote = call -> !call.getZone().equals(zone);
+      if (markUntilWorking(firstRank + 1, isRemote, requiresHealth, nowNanos)
+          == callsByRank.size()) {
+        markUntilWorking(firstRank + 1, call -> true, requiresHealth, nowNanos);
+      }
+    }
+  }
+
   SourceCall getCall(int sourceIndex) {
     return calls.get(sourceIndex);
   }
@@ -75,6 +111,21 @@ final class SourceCallSet {
         .filter(call -> call.isUsable(nowNanos) && condition.test(call))
         .map(call -> call.sourceIndex)
         .toList();
+  }
+
+  /** Returns the rank of the first eligible call that has not failed, or the number of calls. */
+  private int markUntilWorking(
+      int firstRank, Predicate<SourceCall> isEligible, boolean requiresHealth, long nowNanos) {
+    for (int rank = firstRank; rank < callsByRank.size(); rank++) {
+      SourceCall call = callsByRank.get(rank);
+      if (isEligible.test(call)) {
+        call.markNeeded(nowNanos);
+        if (!call.hasFailed(requiresHealth, nowNanos)) {
+          return rank;
+        }
+      }
+    }
+    return callsByRank.size();
   }
 
   private void addCalls(List<Integer> sourceOrder, long nowNanos) {

@@ -1,6 +1,8 @@
 package io.ecstream.client.sending;
 
+import io.ecstream.protocol.v1.NodeAddress;
 import io.ecstream.protocol.v1.ProduceResponse;
+import io.ecstream.protocol.v1.SourceWeight;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -30,6 +32,11 @@ final class ModelSources
 
     boolean isKilled;
     boolean isThrottled;
+    int weight = 100;
+    private int sentWeight;
+    private boolean hasHeartbeat;
+    private long receivedCount;
+    private long earlierReceivedCount;
     private boolean isOpen;
     private double linkCredit;
     private final Queue<TestRequest> link = new ArrayDeque<>();
@@ -51,6 +58,9 @@ final class ModelSources
     sources = IntStream.range(0, sourceCount).mapToObj(index -> new Source()).toList();
     sender =
         new RequestSender<>(IntStream.range(0, sourceCount).boxed().toList(), 50, 0, this, this, 0);
+    for (int index = 0; index < sourceCount; index++) {
+      sender.identifySource(index, NodeAddress.newBuilder().setId("source-" + index).build());
+    }
   }
 
   void runFor(long durationMillis) {
@@ -74,6 +84,9 @@ final class ModelSources
   public void abortCall(int sourceIndex) {
     Source source = sources.get(sourceIndex);
     source.isOpen = false;
+    source.hasHeartbeat = false;
+    source.receivedCount = 0;
+    source.earlierReceivedCount = 0;
     source.link.clear();
     source.commits.clear();
   }
@@ -123,6 +136,7 @@ final class ModelSources
         && source.linkCredit >= 1
         && !source.link.isEmpty()) {
       source.linkCredit--;
+      source.receivedCount++;
       source.commits.add(
           new Commit(source.link.remove(), nowMillis + source.commitMillis + random.nextInt(6)));
     }
@@ -142,14 +156,30 @@ final class ModelSources
           nowNanos);
     }
     if (nowMillis % 20 == 1) {
+      sendHeartbeatIfDue(index, source);
+    }
+  }
+
+  private void sendHeartbeatIfDue(int index, Source source) {
+    boolean isThrottled = source.isThrottled && !source.commits.isEmpty();
+    if (!source.hasHeartbeat
+        || isThrottled
+        || source.weight != source.sentWeight
+        || source.receivedCount - source.commits.size() < source.earlierReceivedCount) {
+      source.hasHeartbeat = true;
+      source.sentWeight = source.weight;
       sender.handleResponse(
           index,
           ProduceResponse.newBuilder()
               .setIsHealthy(true)
-              .setIsThrottled(source.isThrottled)
+              .setIsThrottled(isThrottled)
+              .setReceivedRequestCount(source.receivedCount)
+              .addSourceWeights(
+                  SourceWeight.newBuilder().setSourceId("source-" + index).setWeight(source.weight))
               .build(),
-          nowNanos);
+          nowMillis * 1_000_000);
     }
+    source.earlierReceivedCount = source.receivedCount;
   }
 
   private boolean isAnswerDue(Commit commit) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import com.google.protobuf.TextFormat;
+import io.ecstream.protocol.v1.NodeAddress;
 import io.ecstream.protocol.v1.ProduceResponse;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -75,15 +76,15 @@ class ProducerTracesTest {
       lines.add(line);
       List<String> words = Splitter.on(' ').limit(3).splitToList(line + " ");
       int number = Integer.parseInt(words.get(1));
-      ProduceResponse response = TextFormat.parse(words.get(2), ProduceResponse.class);
       switch (words.get(0)) {
         case "add" ->
             IntStream.range(0, number)
                 .forEach(
                     count -> sender.addRequest(new TestRequest(nextSequence++, REQUEST_BYTES)));
         case "wait" -> IntStream.range(0, number / TICK_MILLIS).forEach(count -> runTick());
-        case "respond" -> sender.handleResponse(number, response, nowNanos);
-        case "heartbeat" -> heartbeats.put(number, response);
+        case "respond" -> sender.handleResponse(number, TextFormat.parse(words.get(2), ProduceResponse.class), nowNanos);
+        case "heartbeat" -> heartbeats.put(number, TextFormat.parse(words.get(2), ProduceResponse.class));
+        case "identify" -> sender.identifySource(number, TextFormat.parse(words.get(2), NodeAddress.class));
         case "pause" -> heartbeats.remove(number);
         case "block" -> {
           if (!blockedIndexes.add(number)) {

@@ -1,0 +1,25 @@
+package io.ecstream.server.api;
+
+import io.ecstream.protocol.HeartbeatHeader;
+import io.grpc.Context;
+import io.grpc.Contexts;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+
+/** Makes a call's {@link HeartbeatHeader} available to its service method. */
+public final class HeartbeatModeInterceptor implements ServerInterceptor {
+  static final Context.Key<Boolean> IS_ON_DEMAND = Context.keyWithDefault("on-demand", false);
+
+  @Override
+  public <RequestT, ResponseT> ServerCall.Listener<RequestT> interceptCall(
+      ServerCall<RequestT, ResponseT> call,
+      Metadata headers,
+      ServerCallHandler<RequestT, ResponseT> next) {
+    return HeartbeatHeader.isOnDemand(headers)
+        ? Contexts.interceptCall(
+            Context.current().withValue(IS_ON_DEMAND, true), call, headers, next)
+        : next.startCall(call, headers);
+  }
+}
