@@ -200,7 +200,7 @@ final class CreditWindow {
     double elapsedNanos = (double) Math.min(nowNanos - pollNanos, IDLE_POLL_INTERVAL_NANOS);
     pollNanos = nowNanos;
     activeNanos += (long) elapsedNanos;
-    long latencyNanos = commits.isEmpty() ? 0 : nowNanos - commits.element().timeNanos();
+    long latencyNanos = commits.isEmpty() ? 0 : activeNanos - commits.element().activeNanos();
     rateTimeConstantNanos =
         Math.clamp(
             Math.max(
