@@ -57,7 +57,6 @@ final class ScaledOverloadTest {
   }
 
   @Test
-  @ExpectedFailure("without spare CPU, the credit window takes seconds to grow")
   void anOverloadReachesTheCapacityWithin2SecondsWithoutSpareCpu() {
     assertOutputWithoutSpareCpu(2);
   }

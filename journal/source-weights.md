@@ -1,0 +1,35 @@
+# Producers leave slow sources
+
+## Problem
+
+Results leave in one order, so each waits for the slowest source that has events. On noisy machines such a source kept most of its load ([scale.md](scale.md)).
+A producer left it only when a request was 25 ms plus a factor of two late, and tried it again a second later, with events.
+
+## Design
+
+Each source measures itself, and publishes a latency and a weight in its commits. Producers get the weights in heartbeats, and compare them with a random threshold.
+
+| Question | Chosen | Rejected, by reasoning unless figures follow |
+| --- | --- | --- |
+| Who decides? | The slow source sets one weight | Producers that each compare latencies: they all see the same figures, so they move together, and the rule exists in two languages |
+| How does load move? | A fixed threshold per producer. A weight of 70 moves 30% of them, and the same ones return | The source tells single producers to move. That balances a few large producers better, but a producer that has hedged elsewhere would not learn that it must not return |
+| How do figures travel? | In the commits, which every source applies anyway | Messages between all sources, which an idle cluster would pay for |
+| How is an idle source measured? | A record of zeros of the typical size, committed without ranges, and only while some source is slow | An empty record, which a slow link passes at once |
+| How are stalls measured? | By the delay of the role thread's polls, 200 times a second | By probes alone. A probe of 6 ms misses every second stall at a stalled share of 0.5, so an unloaded noisy source looks faster than a loaded quiet one |
+
+A stall of length d adds d²/2 per second to the mean wait of a random arrival, and an event needs its source about eight times. So a stalled share of 0.5 adds up to 40 ms, and one pause of 30 ms adds 4.
+
+## Wrong guesses
+
+- **The median as the reference.** A slow source also delays the one that sends it copies. With three sources, of which one had no producers and so no report, the latencies were 45, 35 and unknown,
+  and the slow one kept a fifth of the load. The reference is now the fastest third, and an idle source probes when another is clearly slower than itself. The slow one then lost all load within a second.
+- **A slow source as a better copy target than a sink.** With two sources, one of them stuttering, the producers left it, but the median was still 21 ms against 15. It now comes after the sinks.
+
+## Credit
+
+Each source took an equal part of the unused credit, so the source with the most load was throttled first. Its part is now its fraction of the recent events.
+The earlier part remains the minimum, because a purely proportional one let an overloaded source throttle the others ([bug-overload-with-many-sources.md](bug-overload-with-many-sources.md)).
+
+`anOverloadUsesTheCapacityWithoutSpareCpu` turned out to pass by chance: three seeds gave 9,800 to 12,000 events/s without weights and with equal parts, against its limit of 10,000.
+`CreditWindow` averaged the rate over the sink's active time, but took the length of that mean from a latency in wall time, which was six times longer. With both in active time, four seeds deliver 13,700 to 23,500 events/s in
+the third and fourth second instead of 2,500 to 4,800, and a trace of one scored 35,000 a second afterwards. In three of the seeds the simulated subscriber then falls behind, as it does with [narrow stripes](bug-overload-without-spare-cpu.md).
