@@ -32,6 +32,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class ClientLimitsTest {
   /** Of producers without the heartbeat header, as those of 0.4.0. */
   private static final int MAX_PRODUCER_COUNT = 2048;
+
   private static final int CALLS_PER_CONNECTION = 512;
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 

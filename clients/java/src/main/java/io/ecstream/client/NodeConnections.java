@@ -77,8 +77,9 @@ final class NodeConnections {
   }
 
   /**
-   * Connects idle channels if {@code connectsIdle}, and overrides gRPC's reconnect backoff of 1 s to 2 minutes. A failing
-   * channel is replaced if the TLS files have changed, since its certificate may have expired.
+   * Connects idle channels if {@code connectsIdle}, and overrides gRPC's reconnect backoff of 1 s
+   * to 2 minutes. A failing channel is replaced if the TLS files have changed, since its
+   * certificate may have expired.
    */
   void connectChannels(boolean connectsIdle, long nowMillis) {
     channels.forEach(

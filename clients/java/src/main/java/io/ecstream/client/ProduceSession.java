@@ -70,7 +70,12 @@ final class ProduceSession
     // The clock of the channels starts at 0, and only the I/O thread may read it.
     this.sender =
         new RequestSender<>(
-            orderSources(nodeIndexes), ThreadLocalRandom.current().nextInt(100), template.getFirstSequence(), streams, this, 0);
+            orderSources(nodeIndexes),
+            ThreadLocalRandom.current().nextInt(100),
+            template.getFirstSequence(),
+            streams,
+            this,
+            0);
   }
 
   SendWindow getWindow() {

@@ -75,7 +75,8 @@ public final class Producer implements AutoCloseable {
    */
   public static Producer open(ClientConfig config, String producerId, ProducerOptions options)
       throws InterruptedException {
-    NodeChannels channels = new NodeChannels("source", config.sourceAddresses(), config, /* connectsOnDemand= */ true);
+    NodeChannels channels =
+        new NodeChannels("source", config.sourceAddresses(), config, /* connectsOnDemand= */ true);
     try {
       int preferredIndex =
           Objects.checkIndex(

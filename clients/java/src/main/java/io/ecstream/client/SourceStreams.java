@@ -60,7 +60,8 @@ final class SourceStreams implements RequestSender.Transport<PendingRequest> {
 
   @Override
   public void abortCall(int sourceIndex) {
-    Objects.requireNonNull(calls.remove(sourceIndex)).cancel("the call has timed out or is not needed", null);
+    Objects.requireNonNull(calls.remove(sourceIndex))
+        .cancel("the call has timed out or is not needed", null);
     channels.replaceConnection(sourceIndex);
   }
 

@@ -51,6 +51,9 @@ final class CompetingSources {
       sum += count;
       squareSum += count * count;
     }
-    creditFraction = sum == 0 ? 1 : Math.max(eventCountsBySource.getOrDefault(ownId, 0.0), squareSum / sum) / sum;
+    creditFraction =
+        sum == 0
+            ? 1
+            : Math.max(eventCountsBySource.getOrDefault(ownId, 0.0), squareSum / sum) / sum;
   }
 }

@@ -6,9 +6,10 @@ import static io.ecstream.server.runtime.Timeouts.SCORING_OUTAGE_TIMEOUT_NANOS;
  * The events that a source may add to the order, from the credit of the faster sink.
  *
  * <p>All sources share that credit, and none sees the others' uncommitted events. So each takes its
- * part of the unused credit ({@link CompetingSources}), gradually. A source's copies compete with its pieces for its
- * link, so unsynced events count against that part, but only beyond their recent mean: slow disks
- * and slow commits must not lower the rate (journal/bug-overload-with-many-sources.md).
+ * part of the unused credit ({@link CompetingSources}), gradually. A source's copies compete with
+ * its pieces for its link, so unsynced events count against that part, but only beyond their recent
+ * mean: slow disks and slow commits must not lower the rate
+ * (journal/bug-overload-with-many-sources.md).
  */
 final class CreditBalance {
   /** The refill period per source, which is three of a source's run intervals. */

@@ -46,7 +46,8 @@ final class LatencyMeter {
 
   /** {@code intervalNanos} is the longest delay that the previous poll has requested. */
   void recordPoll(long intervalNanos, long nowNanos) {
-    double stallNanos = (double) Math.clamp(nowNanos - pollNanos - intervalNanos, 0, MAX_STALL_NANOS);
+    double stallNanos =
+        (double) Math.clamp(nowNanos - pollNanos - intervalNanos, 0, MAX_STALL_NANOS);
     waitNanos =
         waitNanos * StrictMath.exp((double) (pollNanos - nowNanos) / STALL_TIME_CONSTANT_NANOS)
             + stallNanos * stallNanos / (2 * STALL_TIME_CONSTANT_NANOS);

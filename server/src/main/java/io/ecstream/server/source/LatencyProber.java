@@ -54,7 +54,8 @@ final class LatencyProber {
   /** A commit without ranges lets the holders reclaim the record. */
   void sendProbe() {
     Runnable completion = startTiming();
-    int payloadBytes = Math.clamp(weights.getTypicalPayloadBytes(), 1, (int) RunBuilder.FULL_RUN_BYTES);
+    int payloadBytes =
+        Math.clamp(weights.getTypicalPayloadBytes(), 1, (int) RunBuilder.FULL_RUN_BYTES);
     replicator.replicateRecord(
         UnsafeByteOperations.unsafeWrap(new byte[payloadBytes]),
         record ->

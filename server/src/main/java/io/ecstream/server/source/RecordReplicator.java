@@ -57,7 +57,11 @@ final class RecordReplicator {
   private long nextIndex;
   private long lastFinishNanos;
 
-  RecordReplicator(Environment environment, ClusterConfig config, NodeServices services, Predicate<String> isSlowSource) {
+  RecordReplicator(
+      Environment environment,
+      ClusterConfig config,
+      NodeServices services,
+      Predicate<String> isSlowSource) {
     this.environment = environment;
     this.services = services;
     lastFinishNanos = environment.getNanoTime();

@@ -81,14 +81,16 @@ public final class SourceRole implements Role {
     resultBackup = new ResultBackup(environment, config, services, storage);
     preparer = new RequestPreparer(replica.getJobs());
     jobDescriber = new JobDescriber(replica);
-    CompetingSources competitors = new CompetingSources(environment.getNodeId(), environment.getNanoTime());
+    CompetingSources competitors =
+        new CompetingSources(environment.getNodeId(), environment.getNanoTime());
     replica.addProposalListener(
         proposal -> competitors.recordProposal(proposal, environment.getNanoTime()));
     credit =
         new CreditBalance(
             config.job().getBatchEventLimit(), competitors, environment.getNanoTime());
     runs = new RunBuilder(sourceCount, credit, this::tryDiscardRequest, environment.getNanoTime());
-    committer = new RunCommitter(environment, config, replica, replicator, weights, credit::recordSync);
+    committer =
+        new RunCommitter(environment, config, replica, replicator, weights, credit::recordSync);
     heartbeats = new HeartbeatSender(environment, services.getView(), runs, weights);
     services.getView().addListener(this::replaceConfig);
   }
@@ -197,7 +199,8 @@ public final class SourceRole implements Role {
     heartbeats.poll(this::canCommit, nowNanos);
     resultBackup.poll(nowNanos);
     services.poll(this::isHealthy, nowNanos);
-    pollIntervalNanos = shares.getUncommittedBytes() > 0 ? BUSY_POLL_INTERVAL_NANOS : IDLE_POLL_INTERVAL_NANOS;
+    pollIntervalNanos =
+        shares.getUncommittedBytes() > 0 ? BUSY_POLL_INTERVAL_NANOS : IDLE_POLL_INTERVAL_NANOS;
     return pollIntervalNanos;
   }
 

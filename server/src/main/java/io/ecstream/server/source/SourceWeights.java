@@ -19,9 +19,9 @@ import java.util.stream.LongStream;
  * Results leave in one order, so a slow source delays all of them unless its load moves.
  *
  * <p>Each source sets its own weight, and publishes it with its latency in its commits, which all
- * sources apply. The weight falls while that latency is clearly above that of the fastest third
- * of the sources, and rises otherwise. The median would not do, because a slow source also delays
- * the one that sends it copies (journal/source-weights.md).
+ * sources apply. The weight falls while that latency is clearly above that of the fastest third of
+ * the sources, and rises otherwise. The median would not do, because a slow source also delays the
+ * one that sends it copies (journal/source-weights.md).
  */
 final class SourceWeights {
   private static final int FULL_WEIGHT = 100;

@@ -124,7 +124,14 @@ final class ModelProducer {
     } else if (epoch == 0 && !isStopped) {
       epoch = response.getEpoch();
       nextSequence = response.getCommittedSequence();
-      calls = new ProduceCalls(cluster, source, new SplittableRandom(openRequest.getOwnerToken()), nextSequence, new Outcomes(), listener);
+      calls =
+          new ProduceCalls(
+              cluster,
+              source,
+              new SplittableRandom(openRequest.getOwnerToken()),
+              nextSequence,
+              new Outcomes(),
+              listener);
       generateRequests();
       handleTick();
     }

@@ -54,7 +54,9 @@ final class ProduceCalls implements RequestSender.Transport<SubmittedRequest> {
     List<Integer> order = new ArrayList<>(IntStream.range(0, sources.size()).boxed().toList());
     Collections.rotate(order, -sources.indexOf(assignedSource));
     Collections.shuffle(order.subList(1, order.size()), random);
-    sender = new RequestSender<>(order, random.nextInt(100), committedSequence, this, outcomes, getNowNanos());
+    sender =
+        new RequestSender<>(
+            order, random.nextInt(100), committedSequence, this, outcomes, getNowNanos());
   }
 
   void addRequest(SubmittedRequest request) {

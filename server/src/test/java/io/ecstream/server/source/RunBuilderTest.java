@@ -23,7 +23,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class RunBuilderTest {
   private static final long SECOND_NANOS = 1_000_000_000;
 
-  private final CreditBalance credit = new CreditBalance(10, new CompetingSources("source-0", 0), 0);
+  private final CreditBalance credit =
+      new CreditBalance(10, new CompetingSources("source-0", 0), 0);
   private final Set<String> discardedProducerIds = new HashSet<>();
   private final RunBuilder builder =
       new RunBuilder(

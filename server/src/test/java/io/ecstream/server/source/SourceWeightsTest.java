@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.protocol.v1.SourceWeight;
 import io.ecstream.server.wire.CommitRecord;
+import io.ecstream.server.wire.LatencyReport;
 import io.ecstream.server.wire.ProducerRange;
 import io.ecstream.server.wire.RecordId;
 import io.ecstream.server.wire.RecordReference;
-import io.ecstream.server.wire.LatencyReport;
 import org.junit.jupiter.api.Test;
 
 /** One source among others, which all commit every 20 ms. */
@@ -101,7 +101,9 @@ final class SourceWeightsTest {
                 RecordReference.newBuilder().setId(RecordId.newBuilder().setSourceId(sourceId)))
             .addRanges(ProducerRange.getDefaultInstance())
             .setReport(
-                LatencyReport.newBuilder().setLatencyMicros(1_000 * latencyMillis).setWeight(weight))
+                LatencyReport.newBuilder()
+                    .setLatencyMicros(1_000 * latencyMillis)
+                    .setWeight(weight))
             .build(),
         nowNanos);
   }

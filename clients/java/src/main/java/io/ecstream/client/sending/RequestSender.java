@@ -13,8 +13,9 @@ import java.util.Map;
 
 /**
  * Drives a producer's requests to their commit. It keeps calls to two working sources ({@link
- * SourceCallSet}), and sends to one, the active source. When that changes, every uncommitted request that the new call lacks is
- * repeated there. Nothing is cancelled, and the first commit counts. The active source changes:
+ * SourceCallSet}), and sends to one, the active source. When that changes, every uncommitted
+ * request that the new call lacks is repeated there. Nothing is cancelled, and the first commit
+ * counts. The active source changes:
  *
  * <ul>
  *   <li>if it is unhealthy or has no unanswered request, to the one that {@link HedgePolicy}
@@ -280,7 +281,7 @@ public final class RequestSender<R extends RequestSender.Request> {
     }
     int alternativeIndex = policy.selectPeer(candidates, nowNanos);
     long ageNanos = activeCall.getAgeNanos(nowNanos);
-    SourceCall assignedCall = 
+    SourceCall assignedCall =
         calls.listCalls().stream()
             .filter(call -> call.equals(activeCall) || call.isUsable(nowNanos))
             .findFirst()

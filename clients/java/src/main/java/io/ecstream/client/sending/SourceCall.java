@@ -239,7 +239,9 @@ final class SourceCall {
 
   /** Returns for how long an established call has lacked an expected heartbeat, or 0. */
   long getStallNanos(long nowNanos) {
-    return hasHeartbeat && isHeartbeatExpected() && !isResponsive(nowNanos) ? nowNanos - activityNanos : 0;
+    return hasHeartbeat && isHeartbeatExpected() && !isResponsive(nowNanos)
+        ? nowNanos - activityNanos
+        : 0;
   }
 
   boolean hasAttempt(long firstSequence) {

@@ -82,9 +82,13 @@ class ProducerTracesTest {
                 .forEach(
                     count -> sender.addRequest(new TestRequest(nextSequence++, REQUEST_BYTES)));
         case "wait" -> IntStream.range(0, number / TICK_MILLIS).forEach(count -> runTick());
-        case "respond" -> sender.handleResponse(number, TextFormat.parse(words.get(2), ProduceResponse.class), nowNanos);
-        case "heartbeat" -> heartbeats.put(number, TextFormat.parse(words.get(2), ProduceResponse.class));
-        case "identify" -> sender.identifySource(number, TextFormat.parse(words.get(2), NodeAddress.class));
+        case "respond" ->
+            sender.handleResponse(
+                number, TextFormat.parse(words.get(2), ProduceResponse.class), nowNanos);
+        case "heartbeat" ->
+            heartbeats.put(number, TextFormat.parse(words.get(2), ProduceResponse.class));
+        case "identify" ->
+            sender.identifySource(number, TextFormat.parse(words.get(2), NodeAddress.class));
         case "pause" -> heartbeats.remove(number);
         case "block" -> {
           if (!blockedIndexes.add(number)) {
