@@ -2,7 +2,7 @@ package io.ecstream.server.source;
 
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.metadata.Outcome;
-import io.ecstream.server.wire.RecordReference;
+import io.ecstream.server.wire.CommitRecord;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -11,8 +11,15 @@ final class CompetingSources {
   /** Several runs of each source, at the longest run interval. */
   private static final double TIME_CONSTANT_NANOS = 250e6;
 
+  private static final class Load {
+    double eventCount;
+
+    /** The calls that wait for credit, and at least 1. */
+    int callCount = 1;
+  }
+
   private final String ownId;
-  private final Map<String, Double> eventCountsBySource = new TreeMap<>();
+  private final Map<String, Load> loadsBySource = new TreeMap<>();
   private long decayNanos;
   private double creditFraction = 1;
 
@@ -22,9 +29,13 @@ final class CompetingSources {
   }
 
   /**
-   * Returns this source's fraction of the events, because it cannot carry its load with less. The
-   * result is at least the mean of all sources' fractions, weighted by their events, so that a
-   * source can grow beside an overloaded one. That mean is 1/n for n equal sources.
+   * Returns the larger of two fractions, which are both 1/n for n equal sources:
+   *
+   * <ul>
+   *   <li>this source's fraction of the events, because it cannot carry its load with less;
+   *   <li>the mean fraction of a waiting call, times this source's waiting calls, so that throttled
+   *       producers get equal rates at whichever source. The mean is weighted by events.
+   * </ul>
    */
   double getCreditFraction() {
     return creditFraction;
@@ -33,27 +44,37 @@ final class CompetingSources {
   void recordProposal(MetadataState.AppliedProposal proposal, long nowNanos) {
     for (int index = 0; index < proposal.outcomes().size(); index++) {
       if (proposal.outcomes().get(index) instanceof Outcome.RangeResponses) {
-        RecordReference record = proposal.commands().get(index).getCommitRecord().getRecord();
-        recordRun(record.getId().getSourceId(), record.getRowCount(), nowNanos);
+        CommitRecord commit = proposal.commands().get(index).getCommitRecord();
+        recordRun(
+            commit.getRecord().getId().getSourceId(),
+            commit.getRecord().getRowCount(),
+            commit.getReport().getWaitingCallCount(),
+            nowNanos);
       }
     }
   }
 
-  void recordRun(String sourceId, int eventCount, long nowNanos) {
+  void recordRun(String sourceId, int eventCount, int waitingCallCount, long nowNanos) {
     double decay = StrictMath.exp((double) (decayNanos - nowNanos) / TIME_CONSTANT_NANOS);
     decayNanos = nowNanos;
-    eventCountsBySource.replaceAll((_, count) -> count * decay);
-    eventCountsBySource.merge(sourceId, (double) eventCount, Double::sum);
-    eventCountsBySource.values().removeIf(count -> count < 1);
+    loadsBySource.values().forEach(load -> load.eventCount *= decay);
+    Load senderLoad = loadsBySource.computeIfAbsent(sourceId, _ -> new Load());
+    senderLoad.eventCount += eventCount;
+    senderLoad.callCount = Math.max(1, waitingCallCount);
+    loadsBySource.values().removeIf(load -> load.eventCount < 1);
+    creditFraction = loadsBySource.isEmpty() ? 1 : computeFraction();
+  }
+
+  private double computeFraction() {
     double sum = 0;
     double squareSum = 0;
-    for (double count : eventCountsBySource.values()) {
-      sum += count;
-      squareSum += count * count;
+    double weightedCallSum = 0;
+    for (Load load : loadsBySource.values()) {
+      sum += load.eventCount;
+      squareSum += load.eventCount * load.eventCount;
+      weightedCallSum += load.eventCount * load.callCount;
     }
-    creditFraction =
-        sum == 0
-            ? 1
-            : Math.max(eventCountsBySource.getOrDefault(ownId, 0.0), squareSum / sum) / sum;
+    Load own = loadsBySource.getOrDefault(ownId, new Load());
+    return Math.min(1, Math.max(own.eventCount, own.callCount * squareSum / weightedCallSum) / sum);
   }
 }

@@ -52,6 +52,10 @@ final class FairQueue {
     }
   }
 
+  int countWaitingCalls() {
+    return waitingFlows.size();
+  }
+
   @Nullable PendingRequest findFirst() {
     return waitingFlows.isEmpty() ? null : waitingFlows.element().entries.element().request();
   }

@@ -155,6 +155,10 @@ final class RunBuilder {
     uncommittedBytes -= request.prepared().getPayloadBytes();
   }
 
+  int countWaitingCalls() {
+    return queue.countWaitingCalls();
+  }
+
   /** Returns whether a request has waited for scoring credit since the previous call. */
   boolean takeThrottledFlag() {
     boolean flag = wasThrottled;

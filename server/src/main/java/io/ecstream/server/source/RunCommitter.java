@@ -11,11 +11,13 @@ import io.ecstream.server.runtime.StageTimers;
 import io.ecstream.server.runtime.StageTimers.Stage;
 import io.ecstream.server.wire.Command;
 import io.ecstream.server.wire.CommitRecord;
+import io.ecstream.server.wire.LoadReport;
 import io.ecstream.server.wire.RecordReference;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 
 /** Takes a run through its two syncs and its commit. */
 final class RunCommitter {
@@ -30,7 +32,7 @@ final class RunCommitter {
   private final Environment environment;
   private final MetadataReplica replica;
   private final RecordReplicator replicator;
-  private final SourceWeights weights;
+  private final Supplier<LoadReport> reports;
   private final IntConsumer syncListener;
   private final StageTimers stages;
   private final int maxBatchEvents;
@@ -41,12 +43,12 @@ final class RunCommitter {
       ClusterConfig config,
       MetadataReplica replica,
       RecordReplicator replicator,
-      SourceWeights weights,
+      Supplier<LoadReport> reports,
       IntConsumer syncListener) {
     this.environment = environment;
     this.replica = replica;
     this.replicator = replicator;
-    this.weights = weights;
+    this.reports = reports;
     this.syncListener = syncListener;
     stages = new StageTimers(environment.getMeterRegistry());
     maxBatchEvents = config.job().getBatchEventLimit();
@@ -75,7 +77,7 @@ final class RunCommitter {
     CommitRecord.Builder command =
         CommitRecord.newBuilder()
             .setRecord(record)
-            .setReport(weights.createReport())
+            .setReport(reports.get())
             .setMaxBacklogBytes(replica.getMaxBacklogBytes())
             .setMaxBatchEvents(maxBatchEvents);
     if (record.getHolderIdsCount() == 0) {

@@ -90,7 +90,13 @@ public final class SourceRole implements Role {
             config.job().getBatchEventLimit(), competitors, environment.getNanoTime());
     runs = new RunBuilder(sourceCount, credit, this::tryDiscardRequest, environment.getNanoTime());
     committer =
-        new RunCommitter(environment, config, replica, replicator, weights, credit::recordSync);
+        new RunCommitter(
+            environment,
+            config,
+            replica,
+            replicator,
+            () -> weights.createReport().setWaitingCallCount(runs.countWaitingCalls()).build(),
+            credit::recordSync);
     heartbeats = new HeartbeatSender(environment, services.getView(), runs, weights);
     services.getView().addListener(this::replaceConfig);
   }

@@ -5,7 +5,7 @@ import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.wire.Command;
 import io.ecstream.server.wire.CommitRecord;
-import io.ecstream.server.wire.LatencyReport;
+import io.ecstream.server.wire.LoadReport;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
@@ -40,7 +40,7 @@ final class SourceWeights {
   /** The report of a source that has failed, restarted or left must not stay in force. */
   private static final long REPORT_TIMEOUT_NANOS = 3_000_000_000L;
 
-  private record Report(LatencyReport figures, int payloadBytes, long timeNanos) {}
+  private record Report(LoadReport figures, int payloadBytes, long timeNanos) {}
 
   private final String sourceId;
   private final LatencyMeter meter;
@@ -103,11 +103,10 @@ final class SourceWeights {
   }
 
   /** Returns the figures for this source's next commit. */
-  LatencyReport createReport() {
-    return LatencyReport.newBuilder()
+  LoadReport.Builder createReport() {
+    return LoadReport.newBuilder()
         .setLatencyMicros(meter.getLatencyNanos() / 1_000)
-        .setWeight(getOwnWeight())
-        .build();
+        .setWeight(getOwnWeight());
   }
 
   int getOwnWeight() {

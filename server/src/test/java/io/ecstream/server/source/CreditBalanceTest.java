@@ -21,7 +21,7 @@ final class CreditBalanceTest {
   @Test
   void competingSourcesTakeEqualPartsOfTheUnusedCredit() {
     for (int index = 0; index < 4; index++) {
-      sources.recordRun("source-" + index, 100, 0);
+      sources.recordRun("source-" + index, 100, 0, 0);
     }
 
     assertThat(takeEventsFor(60)).isBetween(UNUSED_COUNT / 4 - 5, UNUSED_COUNT / 4 + 5);
@@ -30,7 +30,7 @@ final class CreditBalanceTest {
   @Test
   void aSourceWithMoreLoadTakesAsMuchMoreOfTheUnusedCredit() {
     for (int index = 0; index < 4; index++) {
-      sources.recordRun("source-" + index, index == 0 ? 300 : 100, 0);
+      sources.recordRun("source-" + index, index == 0 ? 300 : 100, 0, 0);
     }
 
     assertThat(takeEventsFor(60)).isBetween(UNUSED_COUNT / 2 - 5, UNUSED_COUNT / 2 + 5);
@@ -39,17 +39,25 @@ final class CreditBalanceTest {
   @Test
   void aSourceWithLittleLoadTakesAsMuchAsTheBusyOnes() {
     for (int index = 0; index < 4; index++) {
-      sources.recordRun("source-" + index, index == 0 ? 1 : 1000, 0);
+      sources.recordRun("source-" + index, index == 0 ? 1 : 1000, 0, 0);
     }
 
     assertThat(takeEventsFor(60)).isBetween(UNUSED_COUNT / 3 - 5, UNUSED_COUNT / 3 + 5);
   }
 
   @Test
+  void aSourceWithMoreWaitingCallsTakesAsMuchMoreOfTheUnusedCredit() {
+    sources.recordRun("source-0", 100, 3, 0);
+    sources.recordRun("source-1", 100, 1, 0);
+
+    assertThat(takeEventsFor(60)).isBetween(UNUSED_COUNT * 3 / 4 - 5, UNUSED_COUNT * 3 / 4 + 5);
+  }
+
+  @Test
   void aSourceTakesAllOfTheUnusedCreditOnceTheOthersAreIdle() {
-    sources.recordRun("source-1", 100, 0);
+    sources.recordRun("source-1", 100, 0, 0);
     nowNanos = 5_000_000_000L;
-    sources.recordRun("source-0", 100, nowNanos);
+    sources.recordRun("source-0", 100, 0, nowNanos);
 
     assertThat(takeEventsFor(1)).isEqualTo(UNUSED_COUNT);
   }

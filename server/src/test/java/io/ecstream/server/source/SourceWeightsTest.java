@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.protocol.v1.SourceWeight;
 import io.ecstream.server.wire.CommitRecord;
-import io.ecstream.server.wire.LatencyReport;
+import io.ecstream.server.wire.LoadReport;
 import io.ecstream.server.wire.ProducerRange;
 import io.ecstream.server.wire.RecordId;
 import io.ecstream.server.wire.RecordReference;
@@ -101,9 +101,7 @@ final class SourceWeightsTest {
                 RecordReference.newBuilder().setId(RecordId.newBuilder().setSourceId(sourceId)))
             .addRanges(ProducerRange.getDefaultInstance())
             .setReport(
-                LatencyReport.newBuilder()
-                    .setLatencyMicros(1_000 * latencyMillis)
-                    .setWeight(weight))
+                LoadReport.newBuilder().setLatencyMicros(1_000 * latencyMillis).setWeight(weight))
             .build(),
         nowNanos);
   }
