@@ -14,6 +14,8 @@ def standardize_features(model: dict[str, Any], frame: pd.DataFrame) -> NDArray[
 
 
 def _standardize_feature(feature: dict[str, Any], frame: pd.DataFrame) -> ArrayLike:
+    if feature.get("hashed"):
+        raise ValueError(f"the column {feature['name']!r} is hashed, so it has no dense weight")
     if "category" not in feature:
         return np.asarray(
             ((frame[feature["name"]] - feature["offset"]) / feature["scale"]).fillna(0)

@@ -2,6 +2,7 @@
 
 from ecstream.admin import (
     AdminClient,
+    HashedModel,
     Model,
     ProducerDescription,
     Subscription,
@@ -18,6 +19,7 @@ from ecstream.errors import (
     UnknownSubscriptionError,
 )
 from ecstream.events import Events
+from ecstream.hashing import hash_text
 from ecstream.producer import Producer
 from ecstream.results import Results
 from ecstream.subscriber import Subscriber
@@ -28,6 +30,7 @@ __all__ = [
     "ClientError",
     "Events",
     "EventsSkippedError",
+    "HashedModel",
     "InvalidEventError",
     "Model",
     "OffsetReleasedError",
@@ -41,4 +44,5 @@ __all__ = [
     "TlsFiles",
     "UnknownOutcomeError",
     "UnknownSubscriptionError",
+    "hash_text",
 ]

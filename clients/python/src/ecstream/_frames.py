@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from ecstream._numbers import convert_numbers, is_missing_word
 from ecstream.errors import InvalidEventError
+from ecstream.hashing import hash_text
 
 DEFAULT_STREAM = "default"
 _NUMBER = re.compile(r"[+-]?(\d+\.?\d*|\.\d+)(e[+-]?\d{1,4})?", re.ASCII)
@@ -20,8 +21,8 @@ _MAX_NUMBER_LENGTH = 40
 _INTEGER_AS_FLOAT = re.compile(r"(0|-?[1-9][0-9]*)\.0")
 
 # The name of a numeric column, or that of a text column with one of its categories, and "exact"
-# if the job has that value of `match`.
-FeatureSource = str | tuple[str, str] | tuple[str, str, Literal["exact"]]
+# if the job has that value of `match`. The name of a hashed column is alone in a tuple.
+FeatureSource = str | tuple[str] | tuple[str, str] | tuple[str, str, Literal["exact"]]
 
 
 def list_column_names(features: Iterable[FeatureSource]) -> list[str]:
@@ -83,6 +84,8 @@ class FrameColumns:
             [
                 self.convert_column(feature)
                 if isinstance(feature, str)
+                else text_columns[feature[0]].encode_hashes()
+                if len(feature) == 1
                 else text_columns[feature[0]].encode_category(feature[1])
                 for feature in features
             ]
@@ -130,6 +133,7 @@ class _TextColumn:
         self._other_values = np.array(
             [*(np.nan if is_missing_word(text) else 0.0 for text in texts), np.nan]
         )
+        self._name = name
         self._matcher = matcher
         self._indexes_by_category: dict[str | Decimal | None, list[int]] = defaultdict(list)
         for index, text in enumerate(texts):
@@ -139,6 +143,19 @@ class _TextColumn:
         """Returns 1 for each row that has `category`, and otherwise 0, or NaN if it is missing."""
         values = self._other_values.copy()
         values[self._indexes_by_category[self._matcher.find_key(category)]] = 1
+        return values[self._value_indexes]
+
+    def encode_hashes(self) -> NDArray[np.float64]:
+        """Returns the hash of each row's value, or NaN if it is missing."""
+        values = np.full(len(self._other_values), np.nan)
+        for key, indexes in self._indexes_by_category.items():
+            text = str(key)
+            # Among words, "none" is an answer and not the lack of one.
+            if not is_missing_word(text) or text.lower() == "none":
+                try:
+                    values[indexes] = hash_text(text)
+                except InvalidEventError as error:
+                    raise InvalidEventError(f"column {self._name!r}: {error}") from error
         return values[self._value_indexes]
 
 
@@ -197,8 +214,9 @@ def _create_matcher(
     features: Iterable[FeatureSource], column_name: str
 ) -> _ValueMatcher | _ExactMatcher:
     sources = [item for item in features if not isinstance(item, str) and item[0] == column_name]
-    categories = [source[1] for source in sources]
-    return _ExactMatcher(categories) if "exact" in sources[0][2:] else _ValueMatcher(categories)
+    categories = [source[1] for source in sources if len(source) > 1]
+    is_exact = not categories or "exact" in sources[0][2:]
+    return _ExactMatcher(categories) if is_exact else _ValueMatcher(categories)
 
 
 def _format_category(value: object) -> str:

@@ -70,6 +70,8 @@ def _list_feature_sources(job: JobDescription) -> list[FeatureSource]:
 
 
 def _describe_source(feature: JobDescription.Feature) -> FeatureSource:
+    if feature.is_hashed:
+        return (feature.name,)
     if feature.is_exact:
         return feature.column, feature.category, "exact"
     return (feature.column, feature.category) if feature.category else feature.name

@@ -56,6 +56,16 @@ class Model(NamedTuple):
     version: int
 
 
+class HashedModel(NamedTuple):
+    """A `Model` with the table of a job that has hashed columns."""
+
+    weights: NDArray[np.float64]
+    intercept: float
+    version: int
+    hashed_weights: NDArray[np.float64]
+    latest_values: NDArray[np.float64]
+
+
 class AdminClient:
     """With TLS it needs the admin certificate. A call that times out raises UnknownOutcomeError."""
 
@@ -189,8 +199,15 @@ class AdminClient:
 
         Raises:
             ClientError: the model's job is not that of `job_epoch`, or for None, does not have the
-                first job's features and scaling.
+                first job's features and scaling. Also if that job has hashed columns.
         """
+        model = self.export_hashed_model(job_epoch=job_epoch)
+        if len(model.hashed_weights) > 0:
+            raise ClientError("the model has hashed weights; call export_hashed_model")
+        return Model(model.weights, model.intercept, model.version)
+
+    def export_hashed_model(self, *, job_epoch: int | None = None) -> HashedModel:
+        """Like `export_model`, for a job with or without hashed columns."""
         request = messages.ExportModelRequest(includes_job=job_epoch is not None)
         response = self._get_nodes().call_method(
             "Admin/ExportModel", request, messages.ExportModelResponse, waits_for_scoring=True
@@ -201,16 +218,34 @@ class AdminClient:
                 "features with `ecstream job show`, and pass its job_epoch"
             )
         coefficients = response.coefficients
-        return Model(np.array(coefficients.weights), coefficients.intercept, response.model_version)
+        return HashedModel(
+            np.array(coefficients.weights),
+            coefficients.intercept,
+            response.model_version,
+            np.array(coefficients.hashed_weights),
+            np.array(coefficients.latest_values),
+        )
 
-    def import_model(self, weights: ArrayLike, intercept: float, *, job_epoch: int = 0) -> int:
+    def import_model(
+        self,
+        weights: ArrayLike,
+        intercept: float,
+        *,
+        job_epoch: int = 0,
+        hashed_weights: ArrayLike = (),
+        latest_values: ArrayLike = (),
+    ) -> int:
         """Replaces the model, resets the optimizer, and returns the first offset that it scores.
 
-        The job of `job_epoch` must have the features and the scaling of the current job.
+        The job of `job_epoch` must have the features and the scaling of the current job. If it
+        has hashed columns, pass the last two fields of a `HashedModel` too.
         """
         request = messages.ImportModelRequest(
             coefficients=messages.Coefficients(
-                weights=convert_to_float64(weights).ravel().tolist(), intercept=intercept
+                weights=convert_to_float64(weights).ravel().tolist(),
+                intercept=intercept,
+                hashed_weights=convert_to_float64(hashed_weights).ravel().tolist(),
+                latest_values=convert_to_float64(latest_values).ravel().tolist(),
             ),
             import_token=create_token(),
             job_epoch=job_epoch,

@@ -21,6 +21,7 @@ from ecstream._numbers import convert_numbers
 from ecstream._packing.floats import pack_matrices
 from ecstream._packing.integers import pack_integers
 from ecstream.errors import InvalidEventError
+from ecstream.hashing import mark_valid_hashes
 from ecstream.v1.ecstream_pb2 import EventColumns, JobDescription, PackedEvents
 
 _MAX_TEXT_BYTES = 1024
@@ -35,7 +36,8 @@ class Events:
     Args:
         streams: the stream name of each event, or one name for all.
         event_ids: an int64 or a nonempty str for each event.
-        features: a row for each event, in the job's feature order.
+        features: a row for each event, in the job's feature order. A hashed column has the values
+            of `hash_text`.
         labels: missing means no label. Default: none is labelled.
         sample_weights: 0 to 1e6; missing means 1. Default: 1.
         served_predictions: the prediction that was served before the label was known. It does not
@@ -80,6 +82,7 @@ class Events:
 
         Names match as in a CSV. In `feature_names`, a pair such as ("carrier", "UA") is a category
         of a text column, and ("carrier", "UA", "exact") one of a column with `match: exact`.
+        ("customer",) is a hashed column.
         `label_values` are the job's negative_label and positive_label. A labelled row must have a
         value of some feature other than the stream, unless `allow_labels_without_features`.
         """
@@ -200,6 +203,10 @@ class Events:
             for bound in (np.fmin, np.fmax)
         )
         for index, feature in enumerate(job.features):
+            if feature.is_hashed:
+                hashes = self._features[:, index]
+                field = f"the hashed feature {feature.name!r}"
+                self._check_rows(mark_valid_hashes(hashes), field, hashes, "a value of hash_text")
             offset, scale = feature.offset, feature.scale
             if math.isinf((minimum - offset) / scale) or math.isinf((maximum - offset) / scale):
                 values = self._features[:, index]

@@ -2,6 +2,8 @@ package io.ecstream.config;
 
 import io.ecstream.core.model.CategoryMatch;
 import io.ecstream.core.model.Feature;
+import io.ecstream.core.model.HashSettings;
+import io.ecstream.core.model.HashSettings.Cross;
 import io.ecstream.core.model.InputColumns;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.LabelValues;
@@ -26,6 +28,12 @@ public final class JobDescriptions {
                   case SQUARED -> JobDescription.Loss.LOSS_SQUARED;
                 });
     job.features().forEach(feature -> description.addFeatures(describeFeature(feature)));
+    if (job.hasHashedColumns()) {
+      description.setHashBits(job.hashing().bits());
+    }
+    for (Cross cross : job.hashing().crosses()) {
+      description.addCrossesBuilder().setFirst(cross.first()).setSecond(cross.second());
+    }
     return job.columns().equals(InputColumns.DEFAULTS)
         ? description.build()
         : replaceColumns(description.build(), job.columns());
@@ -37,7 +45,9 @@ public final class JobDescriptions {
             .setName(feature.name())
             .setOffset(feature.offset())
             .setScale(feature.scale());
-    if (feature.category() != null) {
+    if (feature.isHashed()) {
+      description.setColumn(feature.name()).setIsHashed(true).setKeepLatest(feature.keepLatest());
+    } else if (feature.category() != null) {
       description
           .setColumn(feature.getColumn())
           .setCategory(feature.category())
@@ -47,21 +57,40 @@ public final class JobDescriptions {
   }
 
   public static List<Feature> listFeatures(JobDescription job) {
-    return job.getFeaturesList().stream()
-        .map(
-            feature ->
-                feature.getCategory().isEmpty()
-                    ? new Feature(feature.getName(), feature.getOffset(), feature.getScale())
-                    : Feature.createIndicator(
-                        feature.getColumn(), feature.getCategory(), getMatch(feature)))
-        .toList();
+    return job.getFeaturesList().stream().map(JobDescriptions::createFeature).toList();
+  }
+
+  private static Feature createFeature(JobDescription.Feature feature) {
+    if (feature.getIsHashed()) {
+      return Feature.createHashed(feature.getName(), feature.getKeepLatest());
+    }
+    return feature.getCategory().isEmpty()
+        ? new Feature(feature.getName(), feature.getOffset(), feature.getScale())
+        : Feature.createIndicator(feature.getColumn(), feature.getCategory(), getMatch(feature));
+  }
+
+  public static HashSettings getHashSettings(JobDescription job) {
+    return job.getHashBits() == 0
+        ? HashSettings.DEFAULTS
+        : new HashSettings(
+            job.getCrossesList().stream()
+                .map(cross -> new Cross(cross.getFirst(), cross.getSecond()))
+                .toList(),
+            job.getHashBits());
+  }
+
+  /** Returns whether {@code feature} is a category of a text column, or a hashed one. */
+  public static boolean isText(JobDescription.Feature feature) {
+    return feature.getIsHashed() || !feature.getCategory().isEmpty();
   }
 
   public static CategoryMatch getMatch(JobDescription.Feature feature) {
     return feature.getIsExact() ? CategoryMatch.EXACT : CategoryMatch.LOOSE;
   }
 
-  /** Returns whether {@code feature} is a category of the stream column of {@code job}. */
+  /**
+   * Returns whether {@code feature} is a category or the hash of the stream column of {@code job}.
+   */
   public static boolean isStreamCategory(JobDescription job, JobDescription.Feature feature) {
     return Feature.normalizeName(feature.getColumn())
         .equals(Feature.normalizeName(getColumns(job).stream()));

@@ -2,6 +2,8 @@ package io.ecstream.config;
 
 import io.ecstream.core.model.CategoryMatch;
 import io.ecstream.core.model.Feature;
+import io.ecstream.core.model.HashSettings;
+import io.ecstream.core.model.HashSettings.Cross;
 import io.ecstream.core.model.InputColumns;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.LabelValues;
@@ -15,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Reads and formats job files, which docs/configuration.md describes. */
 public final class JobFile {
@@ -47,7 +50,15 @@ public final class JobFile {
   static Job parseJob(YamlValue value) {
     YamlMapping job =
         value.asMapping(
-            List.of("features", "loss", "initial_model", "optimizer", "batch", "columns"));
+            List.of(
+                "features",
+                "loss",
+                "initial_model",
+                "optimizer",
+                "batch",
+                "columns",
+                "crosses",
+                "hash_bits"));
     List<Feature> features =
         job.getRequired("features").asList().stream()
             .flatMap(entry -> parseFeatures(entry).stream())
@@ -72,8 +83,45 @@ public final class JobFile {
             .orElse(Job.DEFAULT_MAX_BATCH_EVENTS);
     InputColumns columns =
         job.getOptional("columns").map(JobFile::parseColumns).orElse(InputColumns.DEFAULTS);
+    List<Cross> crosses =
+        job.getOptional("crosses").map(YamlValue::asList).orElse(List.of()).stream()
+            .map(JobFile::parseCross)
+            .toList();
+    int hashBits =
+        job.getOptional("hash_bits").map(YamlValue::asInt).orElse(HashSettings.DEFAULTS.bits());
     return value.callWithLocation(
-        () -> new Job(features, weights, intercept, loss, optimizer, maxBatchEvents, columns));
+        () ->
+            new Job(
+                features,
+                weights,
+                intercept,
+                loss,
+                optimizer,
+                maxBatchEvents,
+                columns,
+                new HashSettings(crosses, hashBits)));
+  }
+
+  private static Cross parseCross(YamlValue value) {
+    List<YamlValue> names = value.asList();
+    if (names.size() != 2) {
+      throw value.createError("expected two hashed columns, such as [customer, date]");
+    }
+    return new Cross(names.getFirst().asText(), names.getLast().asText());
+  }
+
+  private static Feature parseHashedFeature(YamlValue value, YamlMapping entry) {
+    if (Stream.of("offset", "scale", "categories", "match")
+        .anyMatch(key -> entry.getOptional(key).isPresent())) {
+      throw value.createError(
+          "a hashed column has no offset, scale, categories or match; remove them");
+    }
+    Optional<Integer> keepLatest = entry.getOptional("keep_latest").map(YamlValue::asInt);
+    if (keepLatest.isPresent() && keepLatest.get() == 0) {
+      throw value.createError("keep_latest is 0; use at least 1, or remove it to keep every value");
+    }
+    return value.callWithLocation(
+        () -> Feature.createHashed(entry.getRequired("name").asText(), keepLatest.orElse(0)));
   }
 
   private static InputColumns parseColumns(YamlValue value) {
@@ -99,9 +147,20 @@ public final class JobFile {
                     columns.getRequired("positive_label").asText()));
   }
 
-  /** Returns the feature of a numeric column, or one for each category of a text column. */
+  /**
+   * Returns the feature of a numeric or hashed column, or one for each category of a text column.
+   */
   private static List<Feature> parseFeatures(YamlValue value) {
-    YamlMapping entry = value.asMapping(List.of("name", "offset", "scale", "categories", "match"));
+    YamlMapping entry =
+        value.asMapping(
+            List.of("name", "offset", "scale", "categories", "match", "hashed", "keep_latest"));
+    if (entry.getOptional("hashed").map(YamlValue::asBoolean).orElse(false)) {
+      return List.of(parseHashedFeature(value, entry));
+    }
+    if (entry.getOptional("keep_latest").isPresent()) {
+      throw value.createError(
+          "keep_latest applies to a hashed column; add hashed: true, or remove it");
+    }
     String name = entry.getRequired("name").asText();
     YamlValue categories = entry.getOptional("categories").orElse(null);
     Optional<CategoryMatch> match =
@@ -164,6 +223,12 @@ public final class JobFile {
             .stream()
             .map(JobFile::toEntry)
             .toList());
+    if (!job.hashing().crosses().isEmpty()) {
+      document.put("crosses", job.hashing().crosses().stream().map(Cross::listColumns).toList());
+    }
+    if (job.hasHashedColumns()) {
+      document.put("hash_bits", job.hashing().bits());
+    }
     document.put("loss", EnumNames.format(job.loss()));
     Double zero = 0.0;
     // Without a list of zeros, a feature or a category is added in one place.
@@ -199,7 +264,12 @@ public final class JobFile {
     Feature first = columnFeatures.getFirst();
     Map<String, Object> entry = new LinkedHashMap<>();
     entry.put("name", first.getColumn());
-    if (first.category() == null) {
+    if (first.isHashed()) {
+      entry.put("hashed", true);
+      if (first.keepLatest() > 0) {
+        entry.put("keep_latest", first.keepLatest());
+      }
+    } else if (first.category() == null) {
       entry.put("offset", first.offset());
       entry.put("scale", first.scale());
     } else {

@@ -23,12 +23,14 @@ public final class EventValidator {
 
   private final JobDescription job;
   private final boolean isLogistic;
+  private final HashedColumnCheck hashedColumns;
 
   /** No value up to this magnitude overflows in any feature, so it needs no division. */
   private final double safeMagnitude;
 
   public EventValidator(JobDescription job) {
     this.job = job;
+    this.hashedColumns = new HashedColumnCheck(job);
     this.isLogistic = job.getLoss() == JobDescription.Loss.LOSS_LOGISTIC;
     this.safeMagnitude =
         job.getFeaturesList().stream()
@@ -62,7 +64,7 @@ public final class EventValidator {
       totals = EventTotals.countEvents(events);
     }
     FloatMatrix features = EventPacker.viewFeatures(packed, job.getFeaturesCount());
-    if (features.exceedsMagnitude(safeMagnitude)) {
+    if (features.exceedsMagnitude(safeMagnitude) || !hashedColumns.acceptsMatrix(features)) {
       validateFeatures(unpackAllButFeatures(packed), features.unpackRows());
     }
     return totals;
@@ -124,6 +126,9 @@ public final class EventValidator {
     }
     for (int index = 0; fault == null && index < features.length; index++) {
       fault = findFeatureFault(index, features[index]);
+    }
+    if (fault == null && hashedColumns.hasColumns()) {
+      fault = hashedColumns.findFault(index -> features[index]);
     }
     if (fault != null) {
       throw new InvalidEventException(
@@ -269,6 +274,13 @@ public final class EventValidator {
       if (Math.abs(value) > safeMagnitude) {
         throwIfFaulty(events, index / featureCount, findFeatureFault(index % featureCount, value));
       }
+    }
+    for (int row = 0; hashedColumns.hasColumns() && row < valueCount / featureCount; row++) {
+      int start = row * featureCount;
+      throwIfFaulty(
+          events,
+          row,
+          hashedColumns.findFault(index -> values.getDouble((start + index) * Double.BYTES)));
     }
   }
 

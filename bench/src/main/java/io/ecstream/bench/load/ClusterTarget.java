@@ -4,11 +4,11 @@ import io.ecstream.client.AdminClient;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.Subscriber;
 import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.ModelMessages;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
 import io.ecstream.core.model.OptimizerSettings;
 import io.ecstream.launcher.ClientConfigs;
-import io.ecstream.protocol.CoefficientArrays;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.ExportModelRequest;
 import io.ecstream.protocol.v1.ExportModelResponse;
@@ -88,14 +88,18 @@ public final class ClusterTarget implements LoadTarget {
         throw new IllegalStateException(
             "the benchmark needs a cluster that trains its first job, but the job was updated or the model is frozen; use a new cluster");
       }
-      if (config.job().optimizer().type() != OptimizerSettings.Type.SGD) {
+      if (config.job().optimizer().type() != OptimizerSettings.Type.SGD
+          || config.job().hasHashedColumns()) {
         // The export lacks the optimizer state, and an import resets it to a known value.
         admin.importModel(exported.getCoefficients());
         exported = admin.exportModel();
       }
-      double[] coefficients = CoefficientArrays.toArray(exported.getCoefficients());
-      Learner learner = new Learner(config.job());
-      Model model = learner.importCoefficients(learner.createInitialModel(), coefficients);
+      Model model =
+          ModelMessages.importModel(
+              new Learner(config.job()),
+              exported.getModelVersion(),
+              exported.getCoefficients(),
+              List.of());
       long nextOffset = admin.listSubscriptions().getNextOffset();
       return new StartState(nextOffset, exported.getModelVersion(), model);
     }

@@ -41,27 +41,43 @@ final class DataOptions {
           "Replace the streams of --input by the 10,000 Zipf-distributed ones of the synthetic data.")
   boolean usesZipfStreams;
 
+  @Option(
+      names = "--hashed",
+      description = "Add 5 hashed columns and their 10 crosses to the synthetic data.")
+  private boolean addsHashedColumns;
+
   @Mixin private CsvOptions csvOptions;
 
   /** Returns a job with default settings; notes on the columns of a CSV go to {@code errors}. */
   Job createJob(int featureCount, PrintWriter errors) throws IOException, InterruptedException {
     if (inputFile != null) {
+      if (addsHashedColumns) {
+        throw new IllegalArgumentException(
+            "--hashed applies to synthetic data, and the text columns of --input are hashed anyway; omit it");
+      }
       if (!Files.isRegularFile(inputFile)) {
         throw new IllegalArgumentException(
             "--input " + inputFile + " is not a regular file; name a CSV that can be read twice");
       }
       try (InputSource input = InputSource.open(inputFile)) {
         Job derived = new JobInferenceOptions().inferJob(input, csvOptions, errors).job();
-        return Job.withDefaults(derived.features()).withColumns(derived.columns());
+        return Job.withDefaults(derived.features())
+            .withColumns(derived.columns())
+            .withHashing(derived.hashing());
       }
     }
-    return Objects.requireNonNullElse(syntheticData, SyntheticData.FREIGHT).createJob(featureCount);
+    SyntheticData data = Objects.requireNonNullElse(syntheticData, SyntheticData.FREIGHT);
+    return addsHashedColumns ? data.createHashedJob(featureCount) : data.createJob(featureCount);
   }
 
   Dataset selectDataset(Job job) throws IOException, InterruptedException {
     if (inputFile != null) {
       Dataset data = CsvDataset.readFile(inputFile, csvOptions, job, Workload.getMaxRowCount(job));
       return usesZipfStreams ? new ZipfStreamDataset(data) : data;
+    }
+    if (addsHashedColumns && !job.hasHashedColumns()) {
+      throw new IllegalArgumentException(
+          "the cluster's job has no hashed column; start a cluster with the job that 'ecstream bench --hashed --print-job' prints");
     }
     if (syntheticData == null) {
       return SyntheticData.FREIGHT.fitsJob(job) ? SyntheticData.FREIGHT : SyntheticData.GAUSSIAN;

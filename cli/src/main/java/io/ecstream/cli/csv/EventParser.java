@@ -73,7 +73,7 @@ final class EventParser {
   private final int timeColumn;
   private final FeatureParser featureParser;
 
-  /** The indexes of the features that are no categories. */
+  /** The indexes of the features that are not text. */
   private final int[] numericFeatures;
 
   /** The names of those features, and then that of the label. */
@@ -89,7 +89,7 @@ final class EventParser {
     featureParser = new FeatureParser(header, selection);
     numericFeatures =
         IntStream.range(0, job.getFeaturesCount())
-            .filter(index -> job.getFeatures(index).getCategory().isEmpty())
+            .filter(index -> !JobDescriptions.isText(job.getFeatures(index)))
             .toArray();
     summedNames =
         Stream.concat(

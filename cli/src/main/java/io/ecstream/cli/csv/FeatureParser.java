@@ -2,6 +2,7 @@ package io.ecstream.cli.csv;
 
 import io.ecstream.config.fields.FeatureColumn;
 import io.ecstream.config.fields.LabelFeatureCheck;
+import io.ecstream.protocol.InvalidEventException;
 import io.ecstream.protocol.v1.JobDescription;
 import java.util.Arrays;
 import java.util.List;
@@ -14,10 +15,11 @@ final class FeatureParser {
   private final FeatureColumn[] columns;
   private final int[] headerIndexes;
   private final int featureCount;
+  private final String inputName;
   private final LabelFeatureCheck labelFeatureCheck;
 
   /**
-   * Marks the numeric columns of an earlier job that a later one has removed or given categories.
+   * Marks the numeric columns of an earlier job that a later one has removed or made text columns.
    * They may now hold text, which is a missing value of the earlier feature.
    */
   private final boolean[] acceptsText;
@@ -33,6 +35,7 @@ final class FeatureParser {
     columns = featureColumns.toArray(FeatureColumn[]::new);
     headerIndexes = header.getColumns(featureColumns.stream().map(FeatureColumn::getName).toList());
     featureCount = job.getFeaturesCount();
+    inputName = header.inputName();
     labelFeatureCheck = new LabelFeatureCheck(job);
     acceptsText = new boolean[columns.length];
     isRemoved = new boolean[columns.length];
@@ -64,7 +67,7 @@ final class FeatureParser {
       if (!acceptsText[index]) {
         column.encodeNumber(row.getNumber(headerIndexes[index]), features);
       } else if (column.isCategorical()) {
-        column.encodeText(readCategory(row, index), features);
+        encodeText(row, index, features);
       } else {
         column.encodeNumber(parseNumberAmongText(row, headerIndexes[index]), features);
       }
@@ -80,6 +83,17 @@ final class FeatureParser {
     return IntStream.range(0, columns.length)
         .filter(index -> columns[index].isCategorical() && headerIndexes[index] < fields.size())
         .anyMatch(index -> columns[index].hasCategory(fields.get(headerIndexes[index])));
+  }
+
+  private void encodeText(CsvRow row, int index, double[] features) {
+    try {
+      columns[index].encodeText(readCategory(row, index), features);
+    } catch (InvalidEventException e) {
+      if (!isRemoved[index]) {
+        throw new CsvException(inputName, row.getLine(), e.getReason());
+      }
+      columns[index].encodeText(null, features);
+    }
   }
 
   private @Nullable String readCategory(CsvRow row, int index) {

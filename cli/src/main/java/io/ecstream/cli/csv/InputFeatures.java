@@ -56,17 +56,19 @@ public final class InputFeatures {
 
   /**
    * Returns the last of {@code jobs}, with the features that only the others have appended. A
-   * category that two jobs match differently is two features of one name.
+   * category that two jobs match differently is two features of one name, as is a column that only
+   * one job hashes.
    */
   public static JobDescription mergeFeatures(List<JobDescription> jobs) {
-    record Key(String name, boolean isExact) {}
+    record Key(String name, boolean isExact, boolean isHashed) {}
     Map<Key, JobDescription.Feature> featuresByKey = new LinkedHashMap<>();
     for (JobDescription job : jobs.reversed()) {
       job.getFeaturesList()
           .forEach(
               feature ->
                   featuresByKey.putIfAbsent(
-                      new Key(feature.getName(), feature.getIsExact()), feature));
+                      new Key(feature.getName(), feature.getIsExact(), feature.getIsHashed()),
+                      feature));
     }
     return jobs.getLast().toBuilder()
         .clearFeatures()

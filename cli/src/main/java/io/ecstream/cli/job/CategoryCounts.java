@@ -4,6 +4,7 @@ import io.ecstream.cli.csv.CsvException;
 import io.ecstream.cli.csv.CsvRow;
 import io.ecstream.config.fields.FieldValues;
 import io.ecstream.core.model.CategoryMatch;
+import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -37,15 +38,18 @@ final class CategoryCounts {
   }
 
   private final Map<String, Category> categoriesByValue = new HashMap<>();
+  private final ValueSample sample = new ValueSample();
   private long presentCount;
+  private int maxByteCount;
   private @Nullable CsvException firstEncodingFault;
 
   void addField(CsvRow row, int column) {
     try {
       String text = row.getTextWithDecimalPoint(column).strip();
       String value = CategoryMatch.EXACT.normalizeText(text);
-      // Among words, "none" is usually an answer and not the lack of one.
-      if (!FieldValues.isMissingWord(value) || value.equalsIgnoreCase("none")) {
+      if (!FieldValues.isMissingText(value)) {
+        sample.addValue(value);
+        maxByteCount = Math.max(maxByteCount, value.getBytes(StandardCharsets.UTF_8).length);
         presentCount++;
         if (text.length() <= MAX_CATEGORY_LENGTH) {
           addCategory(value, new Category(text, null, 1));
@@ -59,6 +63,8 @@ final class CategoryCounts {
   /** Adds the counts of the rows that follow these, and returns this instance. */
   CategoryCounts addCounts(CategoryCounts later) {
     later.categoriesByValue.forEach(this::addCategory);
+    sample.addSample(later.sample);
+    maxByteCount = Math.max(maxByteCount, later.maxByteCount);
     presentCount += later.presentCount;
     firstEncodingFault = firstEncodingFault != null ? firstEncodingFault : later.firstEncodingFault;
     while (categoriesByValue.size() > MAX_DISTINCT_COUNT) {
@@ -74,6 +80,15 @@ final class CategoryCounts {
 
   Collection<Category> getCategories() {
     return categoriesByValue.values();
+  }
+
+  ValueSample getSample() {
+    return sample;
+  }
+
+  /** Returns the UTF-8 length of the longest value. */
+  int getMaxByteCount() {
+    return maxByteCount;
   }
 
   /** Returns the number of fields that are not missing. */

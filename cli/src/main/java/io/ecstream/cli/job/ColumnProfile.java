@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param zeroPaddedCount how many of the numbers have a form such as 01067
  * @param textCount the number of values that are neither numbers nor missing
  * @param firstTextFault identifies the first of those
+ * @param ascentCount the number of blocks whose numbers all exceed the mean of the earlier ones, or
+ *     -1 once a block has not
  */
 record ColumnProfile(
     ColumnStatistics numbers,
@@ -23,9 +25,10 @@ record ColumnProfile(
     long abbreviationCount,
     long zeroPaddedCount,
     long textCount,
-    @Nullable CsvException firstTextFault) {
+    @Nullable CsvException firstTextFault,
+    long ascentCount) {
   static final ColumnProfile EMPTY =
-      new ColumnProfile(ColumnStatistics.EMPTY, ValueCounts.EMPTY, 0, 0, 0, 0, null);
+      new ColumnProfile(ColumnStatistics.EMPTY, ValueCounts.EMPTY, 0, 0, 0, 0, null, 0);
 
   /** Returns the profile of these rows followed by those of {@code later}. */
   ColumnProfile mergeProfile(ColumnProfile later) {
@@ -36,7 +39,15 @@ record ColumnProfile(
         abbreviationCount + later.abbreviationCount,
         zeroPaddedCount + later.zeroPaddedCount,
         textCount + later.textCount,
-        firstTextFault != null ? firstTextFault : later.firstTextFault);
+        firstTextFault != null ? firstTextFault : later.firstTextFault,
+        countAscents(later));
+  }
+
+  private long countAscents(ColumnProfile block) {
+    if (ascentCount < 0 || numbers.count() == 0 || block.numbers.count() == 0) {
+      return ascentCount;
+    }
+    return block.counts.min() > numbers.mean() ? ascentCount + 1 : -1;
   }
 
   /** Collects one column of one block of rows. */
@@ -103,7 +114,8 @@ record ColumnProfile(
           abbreviationCount,
           zeroPaddedCount,
           textCount,
-          firstTextFault);
+          firstTextFault,
+          0);
     }
   }
 }

@@ -6,14 +6,19 @@ import io.ecstream.cli.csv.CsvHeader;
 import io.ecstream.cli.job.CategoryCounts.Category;
 import io.ecstream.core.model.CategoryMatch;
 import io.ecstream.core.model.Feature;
+import io.ecstream.core.model.HashSettings.Cross;
 import io.ecstream.core.model.Job;
+import io.ecstream.protocol.TextHash;
 import java.io.PrintWriter;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Decides which columns are features, and prints a note on each unusual column. */
 final class FeatureInference {
@@ -38,12 +43,17 @@ final class FeatureInference {
   private final CsvHeader header;
   private final int[] includedColumns;
   private final int[] categoricalColumns;
+  private final int[] hashedColumns;
+  private final List<Cross> declaredCrosses;
+  private final boolean hashesByDefault;
   private final int streamColumn;
   private final int maxCategoryCount;
   private final PrintWriter errors;
   private final Map<Integer, List<Feature>> featuresByColumn = new TreeMap<>();
   private final Map<Integer, CategoryCounts> countsByTextColumn = new TreeMap<>();
   private final List<String> unusedTextColumns = new ArrayList<>();
+  private final HashInference hashing = new HashInference();
+  private boolean isInTimeOrder;
   private double squareSum;
 
   FeatureInference(
@@ -52,13 +62,30 @@ final class FeatureInference {
     this.includedColumns = header.getColumns(choices.includedNames);
     this.categoricalColumns = header.getColumns(choices.categoricalNames);
     this.streamColumn = streamColumn;
-    this.maxCategoryCount = choices.maxCategoryCount;
+    this.hashedColumns = header.getColumns(choices.listHashedNames());
+    this.declaredCrosses =
+        choices.listCrosses().stream()
+            .map(header::getColumns)
+            .map(pair -> new Cross(header.names().get(pair[0]), header.names().get(pair[1])))
+            .toList();
+    this.hashesByDefault = choices.maxCategoryCount == null;
+    this.maxCategoryCount =
+        Objects.requireNonNullElse(
+            choices.maxCategoryCount, CategorySelection.DEFAULT_MAX_CATEGORY_COUNT);
+    for (int column : hashedColumns) {
+      if (Ints.contains(categoricalColumns, column)) {
+        throw new IllegalArgumentException(
+            "--categorical '%s' conflicts with --hashed or --cross; omit one"
+                .formatted(header.names().get(column)));
+      }
+    }
     this.errors = errors;
   }
 
-  /** Returns whether the user has declared the values of {@code column} to be categories. */
+  /** Returns whether the user has declared the values of {@code column} to be text. */
   boolean isDeclaredCategorical(int column) {
     return Ints.contains(categoricalColumns, column)
+        || Ints.contains(hashedColumns, column)
         || (column == streamColumn && Ints.contains(includedColumns, column));
   }
 
@@ -87,6 +114,8 @@ final class FeatureInference {
   void addColumn(int column, ColumnProfile profile, CategoryCounts counts) {
     String name = header.names().get(column);
     ColumnStatistics numbers = profile.numbers();
+    isInTimeOrder |=
+        profile.ascentCount() > 0 && FeatureScaling.findTimeUnitsPerSecond(profile).isPresent();
     boolean isIncluded = Ints.contains(includedColumns, column) || isDeclaredCategorical(column);
     if (name.isEmpty()) {
       if (numbers.count() + profile.textCount() > 0) {
@@ -94,7 +123,10 @@ final class FeatureInference {
       }
     } else if (!isIncluded && isRowIndex(name, numbers)) {
       errors.printf("note: column '%s' is a saved row index and is not a feature%n", name);
-    } else if (!isIncluded && holdsText(profile) && holdsDates(counts)) {
+    } else if (!isIncluded
+        && holdsText(profile)
+        && holdsDates(counts)
+        && !(hashesByDefault && HashInference.isTransient(counts))) {
       errors.printf(
           "note: column '%s' holds dates, which do not recur, and is not a feature; --include overrides this%n",
           name);
@@ -113,6 +145,13 @@ final class FeatureInference {
 
   /** Returns the features of the added columns, which have {@code rowCount} rows. Call it once. */
   List<Feature> selectFeatures(long rowCount) {
+    for (int column : List.copyOf(countsByTextColumn.keySet())) {
+      if (Ints.contains(hashedColumns, column)
+          || (hashesByDefault && !Ints.contains(categoricalColumns, column))) {
+        addHashedColumn(
+            column, Objects.requireNonNull(countsByTextColumn.remove(column)), rowCount);
+      }
+    }
     Map<Integer, List<Category>> categoriesByColumn =
         CategorySelection.selectCategories(
             countsByTextColumn,
@@ -125,12 +164,17 @@ final class FeatureInference {
     return featuresByColumn.values().stream().flatMap(List::stream).toList();
   }
 
+  /** Returns the crosses of the features that {@link #selectFeatures} has returned. */
+  List<Cross> selectCrosses(long rowCount) {
+    return declaredCrosses.isEmpty() ? hashing.selectCrosses(rowCount) : declaredCrosses;
+  }
+
   /** Returns the sum of the selected features' mean squares after scaling. */
   double getSquareSum() {
     return squareSum;
   }
 
-  /** Returns the text columns of which {@link #selectFeatures} has selected no category. */
+  /** Returns the text columns that {@link #selectFeatures} has left out. */
   List<String> listUnusedTextColumns() {
     return List.copyOf(unusedTextColumns);
   }
@@ -147,6 +191,47 @@ final class FeatureInference {
     putFeatures(column, List.of(feature));
     double magnitude = profile.numbers().computeRmsDistance(feature.offset()) / feature.scale();
     squareSum += magnitude * magnitude;
+  }
+
+  private void addHashedColumn(int column, CategoryCounts counts, long rowCount) {
+    String name = header.names().get(column);
+    String obstacle =
+        isDeclaredCategorical(column) || Ints.contains(includedColumns, column)
+            ? null
+            : findHashingObstacle(counts, rowCount);
+    if (obstacle != null) {
+      errors.printf(
+          "note: column '%s' holds text or codes and is not a feature, because %s%n",
+          name, obstacle);
+      unusedTextColumns.add(name);
+      return;
+    }
+    counts.checkEncoding();
+    Feature feature = hashing.addColumn(name, counts, isInTimeOrder || holdsDates(counts));
+    putFeatures(column, List.of(feature));
+    squareSum += (double) counts.getPresentCount() / rowCount;
+    errors.printf(
+        "note: column '%s' is hashed%s%n",
+        name,
+        feature.keepLatest() == 0
+            ? ""
+            : "; its values do not return, so only the latest %d keep their weights (keep_latest)"
+                .formatted(feature.keepLatest()));
+    List<Category> values =
+        counts.getCategories().stream().sorted(Comparator.comparing(Category::text)).toList();
+    SpellingNotes.listNotes(name, values, values, "spell them alike in the input")
+        .forEach(note -> errors.println("note: " + note));
+  }
+
+  private @Nullable String findHashingObstacle(CategoryCounts counts, long rowCount) {
+    if (counts.getMaxByteCount() > TextHash.MAX_TEXT_BYTES) {
+      return "a value has %d bytes, and the limit is %d"
+          .formatted(counts.getMaxByteCount(), TextHash.MAX_TEXT_BYTES);
+    }
+    if (!HashInference.hasRecurringValues(counts, rowCount)) {
+      return "few of its values recur; --hashed overrides this";
+    }
+    return hashing.hasCapacity() ? null : "the job has no room for more hashed columns";
   }
 
   private void addTextColumn(
@@ -187,7 +272,11 @@ final class FeatureInference {
     errors.printf(
         "note: column '%s' has %d %s%s%n",
         name, categories.size(), categories.size() == 1 ? "category" : "categories", remainder);
-    SpellingNotes.listNotes(name, categories, counts.getCategories())
+    SpellingNotes.listNotes(
+            name,
+            categories,
+            counts.getCategories(),
+            "list one of them in the job and remove its 'match: exact'")
         .forEach(note -> errors.println("note: " + note));
   }
 

@@ -30,9 +30,9 @@ public final class JobCommand {
   @Command(
       name = "init",
       description = {
-        "Print a job file with the features, offsets, scales and categories of a CSV.",
+        "Print a job file with the features, offsets, scales and crosses of a CSV.",
         "Each numeric column becomes a standardized feature, and 0/1 columns stay unscaled."
-            + " The frequent values of a text column become its categories."
+            + " Text columns are hashed, and those with few values are crossed."
             + " The model starts as the best constant, and the optimizer is adaptive."
       })
   void printJob(
@@ -76,7 +76,8 @@ public final class JobCommand {
       @Mixin ConfigOption configOption,
       @Option(
               names = "--replace-features",
-              description = "Accept an update that removes some features and adds others.")
+              description =
+                  "Accept an update that removes some features and adds others, or that discards the hashed weights.")
           boolean replacesFeatures,
       @Parameters(
               paramLabel = "JOB",
@@ -95,6 +96,11 @@ public final class JobCommand {
             "nothing was changed: %s removes %s, whose weights would be discarded, and adds %s; correct a mistyped name, or pass --replace-features"
                 .formatted(
                     jobFile, difference.listRemovedFeatures(), difference.listAddedFeatures()));
+      }
+      if (!replacesFeatures && difference.resetsHashedWeights()) {
+        throw new IllegalArgumentException(
+            "nothing was changed: %s changes hash_bits or the columns with keep_latest, which would discard all hashed weights; keep them, or pass --replace-features"
+                .formatted(jobFile));
       }
       ChangeResponse response = admin.updateJob(JobFile.format(job), latest.getJobEpoch());
       StandardOutput.writeChange(response.getBatch(), response.getFirstOffset());

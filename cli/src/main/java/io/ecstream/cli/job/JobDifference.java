@@ -22,6 +22,13 @@ public record JobDifference(Job previous, Job next) {
     return new JobDifference(/* previous= */ next, /* next= */ previous).listAddedFeatures();
   }
 
+  /** Returns whether both jobs have hashed weights, but {@code next} cannot take them over. */
+  boolean resetsHashedWeights() {
+    return previous.hasHashedColumns()
+        && next.hasHashedColumns()
+        && !previous.hasSameHashLayout(next);
+  }
+
   /** Returns the notes for a job update that has replaced the job of {@code previousEpoch}. */
   List<String> listNotes(long previousEpoch) {
     if (previous.equals(next)) {
@@ -30,6 +37,9 @@ public record JobDifference(Job previous, Job next) {
     List<String> notes = new ArrayList<>();
     if (!listRemovedFeatures().isEmpty()) {
       notes.add("discarded the weights of the removed features " + listRemovedFeatures());
+    }
+    if (resetsHashedWeights()) {
+      notes.add("discarded all hashed weights, since hash_bits or a keep_latest changed");
     }
     if (previous.optimizer().type() != OptimizerSettings.Type.SGD
         && next.optimizer().type() == OptimizerSettings.Type.SGD) {

@@ -16,6 +16,7 @@ import io.ecstream.cli.csv.TotalsCaptions;
 import io.ecstream.cli.csv.TotalsSumCheck;
 import io.ecstream.cli.csv.TotalsSumCheck.TotalsRow;
 import io.ecstream.core.model.Feature;
+import io.ecstream.core.model.HashSettings;
 import io.ecstream.core.model.InputColumns;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.LabelValues;
@@ -36,7 +37,7 @@ import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Derives a job from a CSV: numeric columns are standardized, and text columns get categories. */
+/** Derives a job from a CSV: numeric columns are standardized, and text columns are hashed. */
 final class JobInference {
   private static final int BLOCK_ROW_COUNT = 500;
 
@@ -111,6 +112,7 @@ final class JobInference {
     }
     Arrays.stream(header.getColumns(choices.excludedNames)).forEach(excludedColumns::add);
     checkCandidates("--include", choices.includedNames, excludedColumns);
+    checkCandidates("--hashed", choices.listHashedNames(), excludedColumns);
     checkCandidates("--categorical", choices.categoricalNames, excludedColumns);
     this.candidateColumns =
         IntStream.range(0, header.names().size())
@@ -355,6 +357,9 @@ final class JobInference {
         loss == Loss.SQUARED
             ? defaults.createSquaredJob(profile.labels())
             : defaults.createLogisticJob(LabelInference.sumClassWeights(values, classes));
-    return job.withColumns(columnNames.withLabelValues(classes));
+    return job.withHashing(
+            new HashSettings(
+                featureInference.selectCrosses(profile.rowCount()), HashSettings.DEFAULTS.bits()))
+        .withColumns(columnNames.withLabelValues(classes));
   }
 }

@@ -1,5 +1,6 @@
 package io.ecstream.cli.job;
 
+import com.google.common.base.Splitter;
 import io.ecstream.cli.csv.CsvOptions;
 import io.ecstream.cli.csv.InputSource;
 import io.ecstream.core.model.InputColumns;
@@ -38,17 +39,31 @@ public final class JobInferenceOptions {
   @Option(
       names = "--categorical",
       paramLabel = "COLUMN",
-      description = "A column whose values are categories, although they are numbers. Repeatable.")
+      description =
+          "A column, of text or numbers, whose frequent values become categories. Repeatable.")
   List<String> categoricalNames = new ArrayList<>();
+
+  @Option(
+      names = "--hashed",
+      paramLabel = "COLUMN",
+      description = "A column to hash, even if it has numbers or is the stream. Repeatable.")
+  private List<String> hashedNames = new ArrayList<>();
+
+  @Option(
+      names = "--cross",
+      paramLabel = "A,B",
+      description =
+          "Two columns to hash and cross, instead of the pairs with few values. Repeatable.")
+  private List<String> crossArguments = new ArrayList<>();
 
   @Option(
       names = "--max-categories",
       paramLabel = "N",
       description =
-          "The most categories of all text columns together. Default: "
+          "Give the text columns categories, at most N together, instead of hashing them. With only --categorical, the limit is "
               + CategorySelection.DEFAULT_MAX_CATEGORY_COUNT
               + ".")
-  int maxCategoryCount = CategorySelection.DEFAULT_MAX_CATEGORY_COUNT;
+  @Nullable Integer maxCategoryCount;
 
   @Option(
       names = "--label-column",
@@ -88,9 +103,29 @@ public final class JobInferenceOptions {
         && excludedNames.isEmpty()
         && includedNames.isEmpty()
         && categoricalNames.isEmpty()
-        && maxCategoryCount == CategorySelection.DEFAULT_MAX_CATEGORY_COUNT
+        && hashedNames.isEmpty()
+        && crossArguments.isEmpty()
+        && maxCategoryCount == null
         && listLabelValues().isEmpty()
         && getColumns().equals(InputColumns.DEFAULTS);
+  }
+
+  /** Returns the two column names of each --cross. */
+  List<List<String>> listCrosses() {
+    List<List<String>> crosses =
+        crossArguments.stream().map(Splitter.on(',')::splitToList).toList();
+    if (crosses.stream().anyMatch(names -> names.size() != 2)) {
+      throw new IllegalArgumentException(
+          "--cross is %s; give each two column names, such as origin,destination"
+              .formatted(crossArguments));
+    }
+    return crosses;
+  }
+
+  /** Returns the columns of --hashed and --cross. */
+  List<String> listHashedNames() {
+    return Stream.concat(hashedNames.stream(), listCrosses().stream().flatMap(List::stream))
+        .toList();
   }
 
   List<String> listLabelValues() {
@@ -108,7 +143,7 @@ public final class JobInferenceOptions {
       throw new IllegalArgumentException(
           "--positive-label and --negative-label need the logistic loss; omit them or --loss");
     }
-    if (maxCategoryCount < 0 || maxCategoryCount > Job.MAX_FEATURES) {
+    if (maxCategoryCount != null && (maxCategoryCount < 0 || maxCategoryCount > Job.MAX_FEATURES)) {
       throw new IllegalArgumentException(
           "--max-categories is %d; use a number from 0 to %d"
               .formatted(maxCategoryCount, Job.MAX_FEATURES));

@@ -46,7 +46,7 @@ public final class ScalingCheck {
       if (!Double.isNaN(magnitude)) {
         presentCounts[index]++;
       }
-      if (magnitude > MAX_TYPICAL_MAGNITUDE) {
+      if (magnitude > MAX_TYPICAL_MAGNITUDE && !feature.getIsHashed()) {
         largeCounts[index]++;
         largeLogarithmSums[index] += Math.log(magnitude);
       }

@@ -14,9 +14,12 @@ final class SpellingNotes {
 
   private SpellingNotes() {}
 
-  /** {@code categories} are those of the column's {@code values} that the job gets. */
+  /**
+   * {@code categories} are those of the column's {@code values} that the job gets, and {@code
+   * remedy} says how to merge two.
+   */
   static List<String> listNotes(
-      String column, List<Category> categories, Collection<Category> values) {
+      String column, List<Category> categories, Collection<Category> values, String remedy) {
     List<String> notes = new ArrayList<>();
     List<String> mergedPairs =
         categories.stream()
@@ -42,8 +45,8 @@ final class SpellingNotes {
             .toList();
     if (!similarPairs.isEmpty()) {
       notes.add(
-          "column '%s' keeps %s; if they mean the same, list one of them in the job and remove its 'match: exact'"
-              .formatted(column, formatExamples(similarPairs)));
+          "column '%s' keeps %s; if they mean the same, %s"
+              .formatted(column, formatExamples(similarPairs), remedy));
     }
     return notes;
   }

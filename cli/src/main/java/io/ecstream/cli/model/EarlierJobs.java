@@ -38,6 +38,7 @@ final class EarlierJobs {
 
   private static boolean hasSameNames(Job first, Job second) {
     return first.getFeatureNames().equals(second.getFeatureNames())
+        && first.listHashedFeatures().equals(second.listHashedFeatures())
         && first.columns().equals(second.columns());
   }
 }

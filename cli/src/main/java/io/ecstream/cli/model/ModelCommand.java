@@ -5,9 +5,9 @@ import io.ecstream.cli.StandardOutput;
 import io.ecstream.cli.job.JobDifference;
 import io.ecstream.client.AdminClient;
 import io.ecstream.config.JobFile;
+import io.ecstream.config.ModelMessages;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.OptimizerSettings;
-import io.ecstream.protocol.CoefficientArrays;
 import io.ecstream.protocol.v1.ChangeResponse;
 import io.ecstream.protocol.v1.ExportModelRequest;
 import io.ecstream.protocol.v1.ExportModelResponse;
@@ -17,7 +17,6 @@ import io.ecstream.protocol.v1.JobFileResponse;
 import io.ecstream.protocol.v1.ModelSummary;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -108,9 +107,9 @@ public final class ModelCommand {
       ImportModelRequest.Builder request =
           ImportModelRequest.newBuilder()
               .setJobEpoch(latest.getJobEpoch())
-              .setCoefficients(CoefficientArrays.toMessage(content.model().getCoefficients()));
+              .setCoefficients(ModelMessages.exportCoefficients(content.model()));
       if (content.state() != null) {
-        Arrays.stream(content.model().getOptimizerState()).forEach(request::addOptimizerState);
+        request.addAllOptimizerState(ModelMessages.exportState(content.model()));
       }
       ImportModelResponse response = admin.importModel(request.build());
       StandardOutput.writeChange(response.getBatch(), response.getFirstOffset());
@@ -154,6 +153,10 @@ public final class ModelCommand {
         printNote(
             "that version lacks the features %s, which now have their initial weights"
                 .formatted(addedFeatures));
+      }
+      if (job.hasHashedColumns() && !JobFile.parseText(model.getJobFile()).hasSameHashLayout(job)) {
+        printNote(
+            "that version has another hash_bits or keep_latest, or no hashed column, so the hashed weights are now 0");
       }
       if (response.getWasFrozen()) {
         printNote("the model is still frozen; 'model unfreeze' resumes training");

@@ -9,15 +9,21 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.ecstream.config.EnumNames;
+import io.ecstream.config.ModelMessages;
 import io.ecstream.core.model.CategoryMatch;
 import io.ecstream.core.model.Feature;
+import io.ecstream.core.model.HashSettings;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
+import io.ecstream.core.model.OptimizerSettings;
+import io.ecstream.protocol.CoefficientArrays;
+import io.ecstream.protocol.v1.Coefficients;
 import io.ecstream.protocol.v1.ExportModelResponse;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,9 +33,19 @@ import org.jspecify.annotations.Nullable;
 /** Formats and reads the JSON form of a model, which docs/files.md describes. */
 public final class ModelFile {
   private static final List<String> MODEL_KEYS =
-      List.of("loss", "version", "next_batch", "features", "weights", "intercept", "state");
+      List.of(
+          "loss",
+          "version",
+          "next_batch",
+          "features",
+          "weights",
+          "intercept",
+          "crosses",
+          "hashed_weights",
+          "latest_values",
+          "state");
   private static final List<String> FEATURE_KEYS =
-      List.of("name", "offset", "scale", "column", "category", "match");
+      List.of("name", "offset", "scale", "column", "category", "match", "hashed", "keep_latest");
   private static final ObjectMapper MAPPER =
       new ObjectMapper()
           .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
@@ -81,12 +97,27 @@ public final class ModelFile {
       if (feature.category() != null) {
         entry.put("column", feature.getColumn()).put("category", feature.category());
       }
+      if (feature.isHashed()) {
+        entry.put("hashed", true).put("keep_latest", feature.keepLatest());
+      }
       if (feature.match() != CategoryMatch.LOOSE) {
         entry.put("match", EnumNames.format(feature.match()));
       }
     }
     model.getCoefficients().getWeightsList().forEach(document.putArray("weights")::add);
     document.put("intercept", model.getCoefficients().getIntercept());
+    if (job.hasHashedColumns()) {
+      document.set("crosses", formatCrosses(job));
+      model
+          .getCoefficients()
+          .getHashedWeightsList()
+          .forEach(document.putArray("hashed_weights")::add);
+      ArrayNode latestValues = document.putArray("latest_values");
+      model
+          .getCoefficients()
+          .getLatestValuesList()
+          .forEach(value -> latestValues.add(value.longValue()));
+    }
     return document;
   }
 
@@ -109,10 +140,15 @@ public final class ModelFile {
 
   private static Content parseContent(JsonNode document, Job job) {
     Learner learner = new Learner(job);
+    Coefficients coefficients =
+        CoefficientArrays.toMessage(parseCoefficients(document, job)).toBuilder()
+            .addAllHashedWeights(getNumbers(document, "hashed_weights"))
+            .addAllLatestValues(getNumbers(document, "latest_values"))
+            .build();
+    checkHashing(document, job);
     Model model =
-        learner
-            .importCoefficients(learner.createInitialModel(), parseCoefficients(document, job))
-            .withVersion(document.path("version").asLong());
+        ModelMessages.importModel(
+            learner, document.path("version").asLong(), coefficients, List.of());
     long nextBatch = document.path("next_batch").asLong();
     if (!document.has("state")) {
       return new Content(model, nextBatch, null);
@@ -129,10 +165,47 @@ public final class ModelFile {
             0,
             job.loss(),
             state.optimizer(),
-            job.maxBatchEvents());
-    double[] values = state.optimizerState().stream().mapToDouble(Double::doubleValue).toArray();
-    model = new Learner(origin).createModel(model.getVersion(), model.getCoefficients(), values);
+            job.maxBatchEvents(),
+            job.columns(),
+            job.hashing());
+    if (state.optimizerState().isEmpty()
+        && state.optimizer().type() != OptimizerSettings.Type.SGD) {
+      throw new IllegalArgumentException(
+          "state.optimizer_state has 0 values; remove the state to reset it");
+    }
+    model =
+        ModelMessages.importModel(
+            new Learner(origin), model.getVersion(), coefficients, state.optimizerState());
     return new Content(learner.convertModel(model, origin, model.getVersion()), nextBatch, state);
+  }
+
+  private static JsonNode formatCrosses(Job job) {
+    return MAPPER.valueToTree(
+        job.hashing().crosses().stream().map(HashSettings.Cross::listColumns).toList());
+  }
+
+  /** The index of a hashed weight depends on the columns that expire, and on their order. */
+  private static void checkHashing(JsonNode model, Job job) {
+    List<Feature> hashedFeatures = new ArrayList<>();
+    for (JsonNode entry : model.path("features")) {
+      if (entry.path("hashed").asBoolean()) {
+        hashedFeatures.add(
+            Feature.createHashed(entry.path("name").asText(), entry.path("keep_latest").asInt()));
+      }
+    }
+    if (!hashedFeatures.equals(job.listHashedFeatures())
+        || (job.hasHashedColumns() && !model.path("crosses").equals(formatCrosses(job)))) {
+      throw new IllegalArgumentException(
+          "the hashed columns, their order, their keep_latest or the crosses differ from the job's; import a model of the job that 'ecstream job show' prints");
+    }
+  }
+
+  private static List<Double> getNumbers(JsonNode model, String key) {
+    List<Double> numbers = new ArrayList<>();
+    model
+        .path(key)
+        .forEach(value -> numbers.add(getNumber(value, key + "[" + numbers.size() + "]")));
+    return numbers;
   }
 
   private static double[] parseCoefficients(JsonNode model, Job job) {

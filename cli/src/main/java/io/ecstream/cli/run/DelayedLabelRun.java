@@ -1,11 +1,11 @@
 package io.ecstream.cli.run;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.config.ModelMessages;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
 import io.ecstream.core.numeric.LittleEndian;
-import io.ecstream.protocol.CoefficientArrays;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.ExportModelResponse;
@@ -94,7 +94,7 @@ final class DelayedLabelRun {
         ExportModelResponse.newBuilder()
             .setModelVersion(model.getVersion())
             .setNextBatch(batchCount)
-            .setCoefficients(CoefficientArrays.toMessage(model.getCoefficients()));
+            .setCoefficients(ModelMessages.exportCoefficients(model));
     return new JobOutcome(job, predictions.build().toArray(), export.build());
   }
 
@@ -126,13 +126,7 @@ final class DelayedLabelRun {
         updateWeights.putDouble(pending.sampleWeight());
       }
       model =
-          learner.applyGradient(
-              model,
-              learner.computeGradient(
-                  model.getCoefficients(),
-                  updateRows.flip(),
-                  updateLabels.flip(),
-                  updateWeights.flip()));
+          learner.updateModel(model, updateRows.flip(), updateLabels.flip(), updateWeights.flip());
     }
   }
 
@@ -141,8 +135,7 @@ final class DelayedLabelRun {
   }
 
   private ResultBatch scoreBatch(ByteBuffer rows) {
-    ByteBuffer scores =
-        learner.computePredictions(learner.computeMargins(model.getCoefficients(), rows));
+    ByteBuffer scores = learner.computePredictions(learner.computeMargins(model, rows));
     ResultBatch batch =
         ResultBatch.newBuilder()
             .setFirstOffset(eventCount)

@@ -26,7 +26,7 @@ final class QualityAdvice {
 
   private static String explainCause(List<JobOutcome> outcomes, List<String> unusedTextColumns) {
     if (!unusedTextColumns.isEmpty()) {
-      return "it does not use the text columns %s; if they predict the label, group their rare values, or raise --max-categories"
+      return "it does not use the text columns %s; if they predict the label, pass --hashed, or group their rare values"
           .formatted(
               unusedTextColumns.stream()
                   .map(name -> "'" + name + "'")

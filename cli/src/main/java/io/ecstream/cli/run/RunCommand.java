@@ -157,7 +157,7 @@ public final class RunCommand implements Callable<Integer> {
   private void checkArguments() throws IOException {
     checkUsage(
         jobFile == null || inferenceOptions.isDefault(),
-        "--loss, --exclude, --include, --categorical, --max-categories and the options that name columns and label values do not apply with --job; edit the job file");
+        "--loss, --exclude, --include, --categorical, --hashed, --cross, --max-categories and the options that name columns and label values do not apply with --job; edit the job file");
     checkUsage(
         !usesCluster() || evaluationOptions.isDefault(),
         "--optimizer, --learning-rate and --label-delay apply in one process; omit --processors and --code");

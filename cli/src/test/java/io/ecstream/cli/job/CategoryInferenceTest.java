@@ -27,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The categories that {@code job init} selects. */
+/** The categories that {@code job init} selects when it does not hash. */
 class CategoryInferenceTest {
   @TempDir Path directory;
 
@@ -36,7 +36,7 @@ class CategoryInferenceTest {
     List<String> spellings = List.of("rain", "INF", "Snow", " Snow", "Snow ", "NA", "none", "");
     Path file = writeRows("weather", 800, row -> row < 9 ? "hail" : spellings.get(row % 8));
 
-    CommandResult result = runSuccessfully("job", "init", file);
+    CommandResult result = inferCategories(file);
 
     assertThat(listFeatures(result))
         .containsExactly("weather=Snow", "weather=INF", "weather=none", "weather=rain");
@@ -49,7 +49,7 @@ class CategoryInferenceTest {
     List<String> codes = List.of("00123", "0123", "0012E3", "012000", "aB", "Ab", "7", "7.0");
     Path file = writeRows("customer_id", 800, row -> codes.get(row % 8));
 
-    CommandResult result = runSuccessfully("job", "init", file);
+    CommandResult result = inferCategories(file);
 
     assertThat(JobFile.parseText(result.output()).features())
         .extracting(Feature::category)
@@ -63,7 +63,7 @@ class CategoryInferenceTest {
     Path file = writeRows("customer_id", 2000, row -> row % 2 == 0 ? "00123" : "0123");
     Path model = directory.resolve("model.json");
 
-    runSuccessfully("run", file, "--model", model);
+    runSuccessfully("run", file, "--categorical=customer_id", "--model", model);
 
     JsonNode document = new ObjectMapper().readTree(model.toFile());
     assertThat(document.at("/features/0/match").asText()).isEqualTo("exact");
@@ -77,8 +77,8 @@ class CategoryInferenceTest {
     Path file = writeRows(name + ",x", 100, row -> row % 2 + 10 + "," + row);
     String option = "--stream-column=" + name;
 
-    assertThat(listFeatures(runSuccessfully("job", "init", file, option))).containsExactly("x");
-    assertThat(listFeatures(runSuccessfully("job", "init", file, option, "--include=" + name)))
+    assertThat(listFeatures(inferCategories(file, option))).containsExactly("x");
+    assertThat(listFeatures(inferCategories(file, option, "--include=" + name)))
         .containsExactly(name + "=10", name + "=11", "x");
   }
 
@@ -86,10 +86,10 @@ class CategoryInferenceTest {
   void leavesOutDateSerialsUnlessTheyAreIncluded() throws IOException {
     Path file = writeRows("shipped,x", 100, row -> 45_365 + row / 8.0 + "," + row * 500);
 
-    CommandResult result = runSuccessfully("job", "init", file);
+    CommandResult result = inferCategories(file);
     assertThat(listFeatures(result)).containsExactly("x");
     assertThat(result.errors()).contains("'shipped' looks like a spreadsheet's date serial");
-    String job = runSuccessfully("job", "init", file, "--include=shipped").output();
+    String job = inferCategories(file, "--include=shipped").output();
     assertThat(JobFile.parseText(job).features().getFirst().scale())
         .isCloseTo(90, withinPercentage(1e-9));
   }
@@ -99,7 +99,7 @@ class CategoryInferenceTest {
     Path file =
         writeRows("size,depot,note", 6000, row -> "s%d,d%d,n%d".formatted(row % 2, row % 300, row));
 
-    CommandResult result = runSuccessfully("job", "init", file);
+    CommandResult result = inferCategories(file);
     assertThat(listFeatures(result)).hasSize(256).startsWith("size=s0", "size=s1", "depot=d0");
     assertThat(result.errors()).containsPattern("'note' .* not a feature, .* fewer than 10 rows");
     assertThat(runSuccessfully("job", "init", file, "--max-categories=2").errors())
@@ -112,18 +112,16 @@ class CategoryInferenceTest {
     Path file =
         writeRows("city", 40_000, row -> row > 25_000 && row % 100 == 0 ? "Ulm" : "c" + row);
 
-    assertThat(listFeatures(runSuccessfully("job", "init", file))).containsExactly("city=Ulm");
+    assertThat(listFeatures(inferCategories(file))).containsExactly("city=Ulm");
   }
 
   @Test
   void takesCodesAndDeclaredColumnsAsCategories() throws IOException {
     Path file = writeRows("zip,hour", 100, row -> row % 2 == 0 ? "01067,5" : "80331,17");
 
-    assertThat(listFeatures(runSuccessfully("job", "init", file)))
+    assertThat(listFeatures(inferCategories(file)))
         .containsExactly("zip=01067", "zip=80331", "hour");
-    assertThat(
-            listFeatures(
-                runSuccessfully("job", "init", file, "--include=zip", "--categorical=hour")))
+    assertThat(listFeatures(inferCategories(file, "--include=zip", "--categorical=hour")))
         .containsExactly("zip", "hour=17", "hour=5");
   }
 
@@ -133,11 +131,10 @@ class CategoryInferenceTest {
   void leavesOutDatesUnlessTheyAreIncluded(String date) throws IOException {
     Path file = writeRows("day,x", 100, row -> date + "," + row);
 
-    CommandResult result = runSuccessfully("job", "init", file);
+    CommandResult result = inferCategories(file);
     assertThat(listFeatures(result)).containsExactly("x");
     assertThat(result.errors()).contains("'day' holds dates");
-    assertThat(listFeatures(runSuccessfully("job", "init", file, "--include=day")))
-        .contains("day=" + date);
+    assertThat(listFeatures(inferCategories(file, "--include=day"))).contains("day=" + date);
   }
 
   @Test
@@ -149,7 +146,7 @@ class CategoryInferenceTest {
             ISO_8859_1);
 
     assertThat(runForFailure("job", "init", file)).contains("line 3", "--encoding");
-    String job = runSuccessfully("job", "init", file, "--encoding=ISO-8859-1").output();
+    String job = inferCategories(file, "--encoding=ISO-8859-1").output();
     assertThat(job).contains("Köln");
     assertThat(
             runForFailure(
@@ -160,17 +157,19 @@ class CategoryInferenceTest {
   @Test
   void raisesOnlyTheRateOfCategoriesInALongFile() throws IOException {
     IntFunction<String> formatRow = row -> "c" + row % 3 + "," + row % 4;
-    Job shortJob =
-        JobFile.parseText(
-            runSuccessfully("job", "init", writeRows("c,x", 1000, formatRow)).output());
-    Job longJob =
-        JobFile.parseText(
-            runSuccessfully("job", "init", writeRows("c,x", 40_000, formatRow)).output());
+    Job shortJob = JobFile.parseText(inferCategories(writeRows("c,x", 1000, formatRow)).output());
+    Job longJob = JobFile.parseText(inferCategories(writeRows("c,x", 40_000, formatRow)).output());
 
     assertThat(longJob.optimizer().learningRate())
         .isCloseTo(3 * shortJob.optimizer().learningRate(), withinPercentage(2));
     assertThat(longJob.features().getLast().scale())
         .isCloseTo(3 * shortJob.features().getLast().scale(), withinPercentage(1e-9));
+  }
+
+  private static CommandResult inferCategories(Object... arguments) {
+    return runSuccessfully(
+        Stream.concat(Stream.of("job", "init", "--max-categories=256"), Stream.of(arguments))
+            .toArray());
   }
 
   private static List<String> listFeatures(CommandResult result) {
@@ -193,7 +192,7 @@ class CategoryInferenceTest {
     InputStream originalInput = System.in;
     try {
       System.setIn(new ByteArrayInputStream(Files.readAllBytes(file)));
-      assertThat(listFeatures(runSuccessfully("job", "init", isPipe ? "-" : file)))
+      assertThat(listFeatures(inferCategories(isPipe ? "-" : file)))
           .containsExactly("destination=20095", "destination=01067");
     } finally {
       System.setIn(originalInput);
@@ -208,7 +207,7 @@ class CategoryInferenceTest {
         Files.writeString(
             directory.resolve("next.csv"), "label,destination\n" + "0,Ulm\n1,Bonn\n".repeat(20));
     CommandResult result =
-        FileRotation.rotateAfterOpen(file, nextFile, () -> runSuccessfully("job", "init", file));
+        FileRotation.rotateAfterOpen(file, nextFile, () -> inferCategories(file));
 
     assertThat(listFeatures(result)).containsExactly("destination=20095", "destination=01067");
   }
@@ -218,7 +217,7 @@ class CategoryInferenceTest {
     String rows = "0;K\u00f6ln;7,5;1,5\n1;Ko\u0308ln;7,5;2,5\n".repeat(20);
     Path file = Files.writeString(directory.resolve("events.csv"), "label;city;size;x\n" + rows);
 
-    assertThat(listFeatures(runSuccessfully("job", "init", file, "--categorical=size")))
+    assertThat(listFeatures(inferCategories(file, "--categorical=size")))
         .containsExactly("city=K\u00f6ln", "size=7.5", "x");
   }
 }

@@ -87,7 +87,7 @@ class JobCommandTest {
 
     assertThat(runForFailure("job", "init", file)).contains("line 3", "--no-totals-rows");
     assertThat(parseJob(runSuccessfully("job", "init", "--no-totals-rows", file)).getFeatureNames())
-        .containsExactly("brand=Shell", "brand=Total", "km");
+        .containsExactly("brand", "km");
   }
 
   @Test
@@ -157,7 +157,7 @@ class JobCommandTest {
   void treatsBooleansAmongOtherWordsAsText() throws IOException {
     CommandResult result = initializeJob("x,insured,wind", "1,yes,N", "2,no,N", "3,unknown,SW");
 
-    assertThat(parseJob(result).getFeatureNames()).containsExactly("x", "wind=N");
+    assertThat(parseJob(result).features()).hasSize(2).endsWith(Feature.createHashed("wind", 0));
     assertThat(result.errors()).contains("'insured' holds text");
   }
 
@@ -202,8 +202,9 @@ class JobCommandTest {
         writeCsv(
             "label,area,dest_zip,CustomerId,country,origin,month,dep_time,paid\nt,01067,10115,1,NO,NO,01,0515,NO\nf,80331,80331,2,SE,NO,11,1200,YES\n");
     assertThat(parseJob(runSuccessfully("job", "init", file)).features())
+        .startsWith(Feature.createHashed("origin", 0))
         .extracting(Feature::name)
-        .containsExactly("origin=NO", "month", "dep_time", "paid");
+        .containsExactly("origin", "month", "dep_time", "paid");
     assertThat(parseJob(runSuccessfully("job", "init", file, "--include=area")).features())
         .extracting(Feature::name)
         .contains("area");

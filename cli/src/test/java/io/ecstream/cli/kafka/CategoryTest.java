@@ -9,6 +9,7 @@ import io.ecstream.config.JobFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -68,6 +69,51 @@ class CategoryTest extends JoinFixture {
     }
     assertThat(readValues(listPartitions(labelledTopic)).getFirst().get("gate").asText())
         .isEqualTo("A");
+  }
+
+  @Test
+  void importsAndJoinsHashedColumns() throws Exception {
+    updateJob(JobFile.format(SmallCluster.JOB));
+    updateJob(
+        """
+        features: [{name: x}, {name: y, offset: 5, scale: 2}, {name: stream, hashed: true},
+          {name: dock, hashed: true}]
+        optimizer: {type: adaptive}
+        """);
+    sendRecord(inputTopic, 0, "kiel", "{'event_id':1,'x':null,'y':null,'dock':'7'}");
+    sendResult("kiel", 1, 0.25);
+    sendLabel(0, "kiel", 1, 1);
+    try (var _ = startJoin()) {
+      assertThat(waitForOutput(1)).containsExactly("1 none 1 0.25");
+    }
+    assertThat(readValues(listPartitions(labelledTopic)).getFirst().get("dock").asText())
+        .isEqualTo("7");
+
+    sendRecord(inputTopic, 0, "kiel", "{'event_id':2,'label':1,'x':0,'y':5,'dock':'7'}");
+    runSuccessfully(listImportArguments("--until-end"));
+    for (String dock : new String[] {"null", "'B'", "'7'", "7", "7.0"}) {
+      sendRecord(inputTopic, 0, "kiel", "{'event_id':3,'x':0,'y':5,'dock':%s}".formatted(dock));
+    }
+    sendRecord(inputTopic, 0, "ulm", "{'event_id':3,'x':0,'y':5,'dock':null}");
+    runSuccessfully(listImportArguments("--until-end"));
+
+    Path results = directory.resolve("hashed.csv");
+    long endOffset = cluster.countEvents();
+    runSuccessfully(
+        "consume", cluster.getConfigOption(), "--output", results, "--count", endOffset);
+    List<Double> probabilities =
+        Files.readAllLines(results).stream()
+            .skip(1)
+            .map(line -> Double.valueOf(line.split(",", -1)[6]))
+            .toList()
+            .reversed()
+            .subList(0, 6)
+            .reversed();
+    assertThat(probabilities.get(1))
+        .isEqualTo(probabilities.get(0))
+        .isGreaterThan(probabilities.get(5));
+    assertThat(probabilities.subList(2, 5)).containsOnly(probabilities.get(2));
+    assertThat(probabilities.get(2)).isGreaterThan(probabilities.get(0));
   }
 
   private void updateJob(String job) throws IOException {

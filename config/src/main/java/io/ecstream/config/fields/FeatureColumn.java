@@ -4,6 +4,7 @@ import io.ecstream.config.JobDescriptions;
 import io.ecstream.core.model.CategoryMatch;
 import io.ecstream.core.model.LabelValues;
 import io.ecstream.protocol.InvalidEventException;
+import io.ecstream.protocol.TextHash;
 import io.ecstream.protocol.v1.JobDescription;
 import java.nio.DoubleBuffer;
 import java.util.ArrayList;
@@ -14,11 +15,11 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An input column with its features: one for a numeric column, or one for each category of a text
- * column. Immutable.
+ * An input column with its features: one for a numeric or hashed column, or one for each category
+ * of a text column. Immutable.
  */
 public final class FeatureColumn {
-  private record Key(String name, boolean isCategorical, CategoryMatch match) {}
+  private record Key(String name, boolean isCategorical, CategoryMatch match, boolean isHashed) {}
 
   /** The features that a text sets to 1, and the value of the column's other features. */
   private record Encoding(List<Integer> matchedIndexes, double otherValue) {}
@@ -40,6 +41,9 @@ public final class FeatureColumn {
   private FeatureColumn(JobDescription job, Key key, List<Integer> indexes) {
     this.key = key;
     featureIndexes = indexes.stream().mapToInt(Integer::intValue).toArray();
+    if (key.isHashed()) {
+      return;
+    }
     for (int index : featureIndexes) {
       String category = key.match().normalizeText(job.getFeatures(index).getCategory());
       indexesByNormalizedCategory.computeIfAbsent(category, _ -> new ArrayList<>()).add(index);
@@ -66,8 +70,9 @@ public final class FeatureColumn {
       Key key =
           new Key(
               JobDescriptions.getColumnName(feature),
-              !feature.getCategory().isEmpty(),
-              JobDescriptions.getMatch(feature));
+              JobDescriptions.isText(feature),
+              feature.getIsHashed() ? CategoryMatch.EXACT : JobDescriptions.getMatch(feature),
+              feature.getIsHashed());
       indexesByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(index);
     }
     return indexesByKey.entrySet().stream()
@@ -79,6 +84,11 @@ public final class FeatureColumn {
     return key.name();
   }
 
+  public boolean isHashed() {
+    return key.isHashed();
+  }
+
+  /** Returns whether this is a text column, with categories or hashed. */
   public boolean isCategorical() {
     return key.isCategorical();
   }
@@ -130,9 +140,15 @@ public final class FeatureColumn {
    * Writes the features of a text column into {@code features}: 1 for the category that {@code
    * text} spells, and for the others 0, or NaN if it is null or a word for a missing value. No
    * value depends on the other categories, so a job update that adds one keeps the hash of a sent
-   * file.
+   * file. A hashed column has one feature: the {@link TextHash}.
+   *
+   * @throws InvalidEventException if the text of a hashed column is too long
    */
   public void encodeText(@Nullable String text, double[] features) {
+    if (isHashed()) {
+      features[featureIndexes[0]] = text == null ? Double.NaN : hashText(text);
+      return;
+    }
     Encoding encoding = text == null ? MISSING : findEncoding(text);
     for (int index : featureIndexes) {
       features[index] = encoding.otherValue();
@@ -145,6 +161,15 @@ public final class FeatureColumn {
   /** Returns whether {@code text} spells a category of this column. */
   public boolean hasCategory(String text) {
     return !findEncoding(text).matchedIndexes().isEmpty();
+  }
+
+  private double hashText(String text) {
+    String value = CategoryMatch.EXACT.normalizeText(text);
+    try {
+      return FieldValues.isMissingText(value) ? Double.NaN : TextHash.hashText(value);
+    } catch (InvalidEventException e) {
+      throw new InvalidEventException("feature '%s': %s".formatted(getName(), e.getReason()));
+    }
   }
 
   private Encoding findEncoding(String text) {

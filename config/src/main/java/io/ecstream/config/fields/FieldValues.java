@@ -36,6 +36,11 @@ public final class FieldValues {
     return value != null && value.isNaN();
   }
 
+  /** Like {@link #isMissingWord}, but among words, "none" is an answer and not the lack of one. */
+  public static boolean isMissingText(String text) {
+    return isMissingWord(text) && !text.equalsIgnoreCase("none");
+  }
+
   /** Returns the value of a word or of a number with a decimal point, and else null. */
   public static @Nullable Double parseText(String text) {
     String value = text.strip();

@@ -20,7 +20,10 @@ public final class UnknownCategoryCounts {
 
   public UnknownCategoryCounts(JobDescription job) {
     featureCount = job.getFeaturesCount();
-    columns = FeatureColumn.listColumns(job).stream().filter(FeatureColumn::isCategorical).toList();
+    columns =
+        FeatureColumn.listColumns(job).stream()
+            .filter(column -> column.isCategorical() && !column.isHashed())
+            .toList();
     presentCounts = new double[columns.size()];
     unknownCounts = new double[columns.size()];
   }

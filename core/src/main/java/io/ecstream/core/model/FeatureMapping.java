@@ -21,22 +21,25 @@ public final class FeatureMapping {
   private final boolean isIdentity;
 
   /** {@code exactCategory} is null unless the feature is a category with exact matching. */
-  private record Key(String name, @Nullable String exactCategory) {
+  private record Key(String name, @Nullable String exactCategory, boolean isHashed) {
     static Key describeFeature(Feature feature) {
       return new Key(
-          feature.name(), feature.match() == CategoryMatch.EXACT ? feature.category() : null);
+          feature.name(),
+          feature.match() == CategoryMatch.EXACT ? feature.category() : null,
+          feature.isHashed());
     }
 
-    boolean isOtherCategoryThan(Key other) {
-      return exactCategory != null
-          && other.exactCategory != null
-          && !exactCategory.equals(other.exactCategory);
+    boolean isOtherFeatureThan(Key other) {
+      return isHashed != other.isHashed
+          || (exactCategory != null
+              && other.exactCategory != null
+              && !exactCategory.equals(other.exactCategory));
     }
   }
 
-  /** Like {@link #matchFeatures}, for features of which none is an exact category. */
+  /** Like {@link #matchFeatures}, for features of which none is hashed or an exact category. */
   public FeatureMapping(List<String> sourceNames, List<String> targetNames) {
-    this(sourceNames, targetNames, name -> new Key(name, null));
+    this(sourceNames, targetNames, name -> new Key(name, null, false));
   }
 
   private <T> FeatureMapping(List<T> source, List<T> target, Function<T, Key> createKey) {
@@ -54,7 +57,7 @@ public final class FeatureMapping {
   /**
    * Matches each source feature at most once. An equal name is preferred, and then one that differs
    * in case or surrounding whitespace, as in a CSV header. Two different exact categories never
-   * match.
+   * match, nor do a hashed and a numeric column.
    */
   public static FeatureMapping matchFeatures(List<Feature> source, List<Feature> target) {
     return new FeatureMapping(source, target, Key::describeFeature);
@@ -76,7 +79,7 @@ public final class FeatureMapping {
       }
       Key key = targetKeys.get(target);
       for (int source : sourcesByPart.getOrDefault(selectPart.apply(key), List.of())) {
-        if (!matchedSources.get(source) && !key.isOtherCategoryThan(sourceKeys.get(source))) {
+        if (!matchedSources.get(source) && !key.isOtherFeatureThan(sourceKeys.get(source))) {
           sourceIndexes[target] = source;
           matchedSources.set(source);
           break;

@@ -8,6 +8,7 @@ import io.ecstream.core.numeric.StandardizedColumns;
 import java.nio.DoubleBuffer;
 import java.util.Arrays;
 import java.util.stream.DoubleStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sums the gradient terms of labelled rows, a {@link GradientBlock} at a time. One thread's scratch
@@ -62,14 +63,28 @@ final class GradientCalculator {
     digits = Gradient.allocateDigits(computeLevel(maxTerm) + DIGITS_PER_LEVEL, interceptIndex + 1);
   }
 
-  /** Skips rows whose label is NaN. An empty {@code sampleWeights} gives every row the weight 1. */
+  /**
+   * Skips rows whose label is NaN. An empty {@code sampleWeights} gives every row the weight 1.
+   *
+   * @param hashedTerms if not null, it has the hashed sum of each labelled row, which this method
+   *     replaces with the row's weighted and clipped residual
+   */
   Gradient computeGradient(
-      double[] coefficients, DoubleBuffer rows, double[] labels, double[] sampleWeights) {
+      double[] coefficients,
+      DoubleBuffer rows,
+      double[] labels,
+      double[] sampleWeights,
+      double @Nullable [] hashedTerms) {
     rowBlock.setCoefficients(coefficients);
     clearSums();
     for (int nextRow = skipUnlabelledRows(labels, 0); nextRow < labels.length; ) {
+      int firstLabel = labelledCount;
+      rowBlock.clearRows(hashedTerms, firstLabel);
       nextRow = loadBlock(rows, labels, sampleWeights, nextRow);
       accumulateBlock(rowBlock);
+      if (hashedTerms != null) {
+        System.arraycopy(residuals, 0, hashedTerms, firstLabel, rowBlock.getRowCount());
+      }
     }
     return createGradient();
   }
@@ -109,7 +124,6 @@ final class GradientCalculator {
 
   /** Loads labelled rows from {@code firstRow} on, and returns the next labelled row. */
   private int loadBlock(DoubleBuffer rows, double[] labels, double[] sampleWeights, int firstRow) {
-    rowBlock.clearRows();
     int start = firstRow;
     while (start < labels.length && rowBlock.getRowCount() < rowBlock.getRowCapacity()) {
       int offset = rowBlock.getRowCount();

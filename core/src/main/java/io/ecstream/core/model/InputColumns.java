@@ -37,13 +37,14 @@ public record InputColumns(
 
   /**
    * Throws {@link IllegalArgumentException} unless the columns and features have distinct names.
-   * Only the stream's column may also have categories.
+   * Only the stream's column may also have categories or be hashed.
    */
   void validateNames(List<Feature> features) {
     Set<String> usedNames = new HashSet<>();
     for (Feature feature : features) {
       String column = Feature.normalizeName(feature.getColumn());
-      if (feature.category() == null || !column.equals(Feature.normalizeName(stream))) {
+      if ((feature.category() == null && !feature.isHashed())
+          || !column.equals(Feature.normalizeName(stream))) {
         usedNames.add(column);
       }
     }
@@ -51,7 +52,7 @@ public record InputColumns(
     for (String name : List.of(stream, eventId, label)) {
       if (name.isBlank() || !usedNames.add(Feature.normalizeName(name))) {
         throw new IllegalArgumentException(
-            "columns: the name '%s' is blank or used twice; the stream, the event_id, the label, the sample_weight and each feature need separate columns, except that the stream's column may have categories"
+            "columns: the name '%s' is blank or used twice; the stream, the event_id, the label, the sample_weight and each feature need separate columns, except that the stream's column may have categories or be hashed"
                 .formatted(name));
       }
     }

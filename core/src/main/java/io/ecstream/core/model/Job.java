@@ -1,6 +1,7 @@
 package io.ecstream.core.model;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -18,7 +19,8 @@ public record Job(
     Loss loss,
     OptimizerSettings optimizer,
     int maxBatchEvents,
-    InputColumns columns) {
+    InputColumns columns,
+    HashSettings hashing) {
   public static final int DEFAULT_MAX_BATCH_EVENTS = 500;
   public static final int MAX_BATCH_FEATURE_BYTES = 4 << 20;
   public static final int MAX_FEATURES = 16_384;
@@ -35,8 +37,11 @@ public record Job(
               .formatted(initialWeights.size(), features.size()));
     }
     for (int index = 0; index < initialWeights.size(); index++) {
-      optimizer.validateCoefficient(
-          "initial_model.weights[" + index + "]", initialWeights.get(index));
+      validateWeight(
+          features.get(index),
+          optimizer,
+          "initial_model.weights[" + index + "]",
+          initialWeights.get(index));
     }
     optimizer.validateCoefficient("initial_model.intercept", initialIntercept);
     if (maxBatchEvents < 1 || maxBatchEvents > MAX_BATCH_EVENTS) {
@@ -46,6 +51,11 @@ public record Job(
     }
     optimizer.validateWeightDecay(maxBatchEvents);
     columns.validateNames(features);
+    hashing.validateFeatures(features);
+    if (optimizer.l1() != 0 && features.stream().anyMatch(Feature::isHashed)) {
+      throw new IllegalArgumentException(
+          "optimizer.l1 does not apply to hashed columns; remove it, or give them categories instead");
+    }
     if (columns.labelValues() != null && loss != Loss.LOGISTIC) {
       throw new IllegalArgumentException(
           "columns.negative_label and columns.positive_label need the logistic loss; remove them");
@@ -67,7 +77,8 @@ public record Job(
         loss,
         optimizer,
         maxBatchEvents,
-        InputColumns.DEFAULTS);
+        InputColumns.DEFAULTS,
+        HashSettings.DEFAULTS);
   }
 
   /** Returns the job with {@code features} and every default. */
@@ -83,17 +94,70 @@ public record Job(
 
   public Job withOptimizer(OptimizerSettings settings) {
     return new Job(
-        features, initialWeights, initialIntercept, loss, settings, maxBatchEvents, columns);
+        features,
+        initialWeights,
+        initialIntercept,
+        loss,
+        settings,
+        maxBatchEvents,
+        columns,
+        hashing);
   }
 
   public Job withMaxBatchEvents(int eventCount) {
     return new Job(
-        features, initialWeights, initialIntercept, loss, optimizer, eventCount, columns);
+        features, initialWeights, initialIntercept, loss, optimizer, eventCount, columns, hashing);
   }
 
   public Job withColumns(InputColumns names) {
     return new Job(
-        features, initialWeights, initialIntercept, loss, optimizer, maxBatchEvents, names);
+        features,
+        initialWeights,
+        initialIntercept,
+        loss,
+        optimizer,
+        maxBatchEvents,
+        names,
+        hashing);
+  }
+
+  public Job withHashing(HashSettings settings) {
+    return new Job(
+        features,
+        initialWeights,
+        initialIntercept,
+        loss,
+        optimizer,
+        maxBatchEvents,
+        columns,
+        settings);
+  }
+
+  public boolean hasHashedColumns() {
+    return features.stream().anyMatch(Feature::isHashed);
+  }
+
+  public List<Feature> listHashedFeatures() {
+    return features.stream().filter(Feature::isHashed).toList();
+  }
+
+  /**
+   * Returns whether a model of this job keeps its hashed weights when it is converted to {@code
+   * other}.
+   */
+  public boolean hasSameHashLayout(Job other) {
+    return new HashLayout(this).hasSameIndexes(new HashLayout(other));
+  }
+
+  /** Refuses a dense weight from which an update could overflow, or which has no effect. */
+  static void validateWeight(
+      Feature feature, OptimizerSettings optimizer, String key, double weight) {
+    optimizer.validateCoefficient(key, weight);
+    if (feature.isHashed() && weight != 0) {
+      throw new IllegalArgumentException(
+          "%s is %s, but '%s' is hashed and has no dense weight; use 0"
+              .formatted(key, weight, feature.name()));
+    }
   }
 
   public int getFeatureCount() {
@@ -106,12 +170,14 @@ public record Job(
 
   /**
    * Returns whether both jobs read the same features, in the same order, from the same columns, and
-   * match their categories in the same way.
+   * match or hash their text in the same way.
    */
   public boolean hasSameInputs(Job other) {
     return getFeatureNames().equals(other.getFeatureNames())
         && listFeatureColumns().equals(other.listFeatureColumns())
         && listCategoryMatches().equals(other.listCategoryMatches())
+        && Arrays.equals(
+            HashLayout.listFeatureIndexes(features), HashLayout.listFeatureIndexes(other.features))
         && columns.equals(other.columns);
   }
 

@@ -25,15 +25,18 @@ final class JobFingerprint {
   private void appendJob(Job job) {
     for (int index = 0; index < job.getFeatureCount(); index++) {
       Feature feature = job.features().get(index);
-      appendLine("name", HexFormat.of().formatHex(feature.name().getBytes(UTF_8)));
+      appendText("name", feature.name());
       appendDouble("offset", feature.offset());
       appendDouble("scale", feature.scale());
       appendDouble("weight", job.initialWeights().get(index));
       if (feature.category() != null) {
-        appendLine("category", HexFormat.of().formatHex(feature.category().getBytes(UTF_8)));
+        appendText("category", feature.category());
       }
       if (feature.match() != CategoryMatch.LOOSE) {
         appendEnum("match", feature.match());
+      }
+      if (feature.isHashed()) {
+        appendLine("keep_latest", Integer.toString(feature.keepLatest()));
       }
     }
     appendDouble("intercept", job.initialIntercept());
@@ -44,6 +47,16 @@ final class JobFingerprint {
     appendDouble("l2", job.optimizer().l2());
     appendDouble("gradient_clip", job.optimizer().gradientClip());
     appendLine("max_events", Integer.toString(job.maxBatchEvents()));
+    if (job.hasHashedColumns()) {
+      appendLine("hash_bits", Integer.toString(job.hashing().bits()));
+    }
+    for (HashSettings.Cross cross : job.hashing().crosses()) {
+      cross.listColumns().forEach(name -> appendText("cross", name));
+    }
+  }
+
+  private void appendText(String key, String value) {
+    appendLine(key, HexFormat.of().formatHex(value.getBytes(UTF_8)));
   }
 
   private void appendDouble(String key, double value) {

@@ -3,10 +3,13 @@ package io.ecstream.core.model;
 import io.ecstream.core.numeric.Kernels;
 import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.core.numeric.StandardizedColumns;
+import io.ecstream.packing.ColumnReader;
 import io.ecstream.packing.FloatMatrix;
 import java.nio.ByteBuffer;
 import java.nio.DoubleBuffer;
 import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The arithmetic of one job, with the same bits on every JVM and processor. Thread-safe.
@@ -26,6 +29,10 @@ public final class Learner {
   private final Optimizer optimizer;
   private final Standardizer standardizer;
   private final byte[] rowParameters;
+  private final int[] hashedIndexes;
+  private final HashLayout hashLayout;
+  private final HashedWeights emptyTable;
+  private final ThreadLocal<HashedOptimizer> hashedOptimizers;
   private final ThreadLocal<RowBlock> blocks;
   private final ThreadLocal<GradientCalculator> calculators;
 
@@ -34,7 +41,12 @@ public final class Learner {
     optimizer = Optimizer.create(job.optimizer());
     standardizer = new Standardizer(job.features());
     rowParameters = RowParameters.encodeJob(job);
-    blocks = ThreadLocal.withInitial(() -> new RowBlock(job.getFeatureCount()));
+    hashedIndexes = HashLayout.listFeatureIndexes(job.features());
+    hashLayout = new HashLayout(job);
+    emptyTable = HashedWeights.createEmpty(hashLayout.tableSize, hashLayout.regionStarts.length);
+    hashedOptimizers =
+        ThreadLocal.withInitial(() -> new HashedOptimizer(hashLayout, job.optimizer()));
+    blocks = ThreadLocal.withInitial(() -> new RowBlock(job.getFeatureCount(), hashedIndexes));
     calculators = ThreadLocal.withInitial(() -> new GradientCalculator(job, blocks.get()));
   }
 
@@ -51,6 +63,21 @@ public final class Learner {
     return job.getFeatureCount();
   }
 
+  public boolean hasHashedColumns() {
+    return hashedIndexes.length > 0;
+  }
+
+  /** Returns the feature indexes of the hashed columns. The array is shared: do not modify it. */
+  public int[] getHashedIndexes() {
+    return hashedIndexes;
+  }
+
+  /** Returns about the most memory that the hashed weights of one more version take. */
+  public long boundHashedUpdateBytes(int labelledCount) {
+    return emptyTable.boundUpdateBytes(
+        (long) labelledCount * (hashedIndexes.length + job.hashing().crosses().size()));
+  }
+
   /** Returns version 0. */
   public Model createInitialModel() {
     int featureCount = job.getFeatureCount();
@@ -58,7 +85,7 @@ public final class Learner {
     Arrays.setAll(
         coefficients,
         index -> index < featureCount ? job.initialWeights().get(index) : job.initialIntercept());
-    return new Model(0, coefficients, optimizer.createState(coefficients));
+    return new Model(0, coefficients, optimizer.createState(coefficients), emptyTable);
   }
 
   /** Replaces each value with {@code (value - offset) / scale}, and NaN with 0. */
@@ -75,15 +102,49 @@ public final class Learner {
     return standardizer.standardizeColumns(matrix);
   }
 
+  /**
+   * Returns the exact sum of the hashed weights of each row, given a matrix of only the hashed
+   * columns.
+   */
+  public double[] sumHashedWeights(Model model, FloatMatrix hashedColumns) {
+    int rowCount = hashedColumns.getRowCount();
+    double[][] values = new double[hashedIndexes.length][];
+    ColumnReader reader = hashedColumns.readColumns();
+    for (int index = 0; index < values.length; index++) {
+      values[index] = new double[rowCount + ColumnReader.PADDING];
+      reader.readColumn(values[index]);
+    }
+    return model.getHashedWeights().sumWeights(hashLayout, values, rowCount);
+  }
+
   /** Returns the exact margin of each standardized row, rounded once. */
+  public double[] computeMargins(Model model, ByteBuffer rows) {
+    if (!hasHashedColumns()) {
+      return computeMargins(model.getCoefficients(), rows);
+    }
+    int[] rowIndexes =
+        IntStream.range(0, LittleEndian.countRows(rows, job.getFeatureCount())).toArray();
+    double[] hashedSums =
+        model
+            .getHashedWeights()
+            .sumWeights(hashLayout, readHashedValues(rows, rowIndexes), rowIndexes.length);
+    return computeMargins(model.getCoefficients(), rows, hashedSums);
+  }
+
+  /** Like {@link #computeMargins(Model, ByteBuffer)}, without any hashed weights. */
   public double[] computeMargins(double[] coefficients, ByteBuffer rows) {
+    return computeMargins(coefficients, rows, null);
+  }
+
+  private double[] computeMargins(
+      double[] coefficients, ByteBuffer rows, double @Nullable [] hashedSums) {
     requireCoefficientCount(coefficients);
     double[] margins = new double[LittleEndian.countRows(rows, job.getFeatureCount())];
     DoubleBuffer values = LittleEndian.viewDoubles(rows);
     RowBlock block = blocks.get();
     block.setCoefficients(coefficients);
     for (int start = 0; start < margins.length; start += block.getRowCapacity()) {
-      block.clearRows();
+      block.clearRows(hashedSums, start);
       block.appendRows(values, start, Math.min(block.getRowCapacity(), margins.length - start));
       System.arraycopy(block.computeMargins(), 0, margins, start, block.getRowCount());
     }
@@ -100,6 +161,56 @@ public final class Learner {
   }
 
   /**
+   * Returns the model after one micro-batch. The other arguments are those of {@link
+   * #computeGradient(double[], ByteBuffer, ByteBuffer, ByteBuffer)}.
+   */
+  public Model updateModel(
+      Model model, ByteBuffer rows, ByteBuffer labels, ByteBuffer sampleWeights) {
+    if (!hasHashedColumns()) {
+      return applyGradient(
+          model, computeGradient(model.getCoefficients(), rows, labels, sampleWeights));
+    }
+    double[] labelValues = LittleEndian.decodeDoubles(labels);
+    double[] weightValues = LittleEndian.decodeDoubles(sampleWeights);
+    validateLabels(LittleEndian.countRows(rows, job.getFeatureCount()), labelValues, weightValues);
+    int[] labelledRows =
+        IntStream.range(0, labelValues.length)
+            .filter(row -> !Double.isNaN(labelValues[row]))
+            .toArray();
+    if (labelledRows.length == 0) {
+      return model;
+    }
+    HashedWeights table = model.getHashedWeights();
+    double[][] values = readHashedValues(rows, labelledRows);
+    double[] hashedTerms = table.sumWeights(hashLayout, values, labelledRows.length);
+    Gradient gradient =
+        calculators
+            .get()
+            .computeGradient(
+                model.getCoefficients(),
+                LittleEndian.viewDoubles(rows),
+                labelValues,
+                weightValues,
+                hashedTerms);
+    return updateCoefficients(
+        model, gradient, hashedOptimizers.get().computeUpdate(table, values, hashedTerms));
+  }
+
+  private double[][] readHashedValues(ByteBuffer rows, int[] rowIndexes) {
+    DoubleBuffer source = LittleEndian.viewDoubles(rows);
+    int featureCount = job.getFeatureCount();
+    double[][] values = new double[hashedIndexes.length][];
+    for (int index = 0; index < values.length; index++) {
+      values[index] = new double[rowIndexes.length];
+      for (int position = 0; position < rowIndexes.length; position++) {
+        values[index][position] =
+            source.get(rowIndexes[position] * featureCount + hashedIndexes[index]);
+      }
+    }
+    return values;
+  }
+
+  /**
    * Returns the gradient of the labelled ones among the standardized {@code rows}.
    *
    * @param labels one for each row; NaN skips the row
@@ -113,7 +224,8 @@ public final class Learner {
     validateLabels(LittleEndian.countRows(rows, job.getFeatureCount()), labelValues, weightValues);
     return calculators
         .get()
-        .computeGradient(coefficients, LittleEndian.viewDoubles(rows), labelValues, weightValues);
+        .computeGradient(
+            coefficients, LittleEndian.viewDoubles(rows), labelValues, weightValues, null);
   }
 
   /** Returns the same gradient from {@code columns}, which is faster if their matrix is packed. */
@@ -149,9 +261,15 @@ public final class Learner {
    */
   public Model applyGradient(Model model, Gradient gradient) {
     gradient.requireCoefficientCount(model.getCoefficients().length);
-    if (gradient.getLabelledCount() == 0) {
-      return model;
+    if (hasHashedColumns()) {
+      throw new IllegalStateException("a gradient does not cover hashed columns; call updateModel");
     }
+    return gradient.getLabelledCount() == 0
+        ? model
+        : updateCoefficients(model, gradient, HashedWeights.NONE);
+  }
+
+  private Model updateCoefficients(Model model, Gradient gradient, HashedWeights nextTable) {
     double[] coefficients = model.getCoefficients().clone();
     double[] state = model.getOptimizerState().clone();
     optimizer.applyUpdate(
@@ -160,27 +278,59 @@ public final class Learner {
         gradient.toDoubles(),
         gradient.getMagnitudes(),
         gradient.getLabelledCount());
-    return new Model(model.getVersion() + 1, coefficients, state);
+    return new Model(model.getVersion() + 1, coefficients, state, nextTable);
   }
 
   /** Converts {@code model}, which belongs to {@code sourceJob}, to this job. */
   public Model convertModel(Model model, Job sourceJob, long version) {
-    return new ModelConverter(model, sourceJob, job).convertModel(version);
+    return new ModelConverter(model, sourceJob, job).convertModel(version, emptyTable);
   }
 
   /**
-   * Returns a model from exported values.
+   * Returns a model from exported values, which for a job without hashed columns has no {@code
+   * hashedWeights} and no {@code latestValues}.
+   *
+   * @param state as {@link Model#exportState} returns it, or empty to reset the optimizer
+   * @throws IllegalArgumentException if they are not values from which this job can train
+   */
+  public Model importModel(
+      long version,
+      double[] coefficients,
+      double[] hashedWeights,
+      double[] latestValues,
+      double[] state) {
+    validateCoefficients(coefficients);
+    int denseLength = optimizer.getVariableCount() * coefficients.length;
+    if (state.length > 0) {
+      requireStateLength(state, denseLength + emptyTable.getStateLength());
+    }
+    Model model =
+        state.length == 0
+            ? new Model(
+                version, coefficients.clone(), optimizer.createState(coefficients), emptyTable)
+            : createModel(version, coefficients, Arrays.copyOf(state, denseLength));
+    double[] hashedState =
+        Arrays.copyOfRange(state, Math.min(denseLength, state.length), state.length);
+    return model.withHashedWeights(
+        HashedWeights.importTable(hashLayout, hashedWeights, latestValues, hashedState));
+  }
+
+  private static void requireStateLength(double[] state, int expectedLength) {
+    if (state.length != expectedLength) {
+      throw new IllegalArgumentException(
+          "optimizer_state has %d values, but the job's optimizer has %d"
+              .formatted(state.length, expectedLength));
+    }
+  }
+
+  /**
+   * Returns a model from exported coefficients and their state, whose hashed weights are zeros.
    *
    * @throws IllegalArgumentException if they are not values from which this job can train
    */
   public Model createModel(long version, double[] coefficients, double[] optimizerState) {
     validateCoefficients(coefficients);
-    int stateLength = optimizer.getVariableCount() * coefficients.length;
-    if (optimizerState.length != stateLength) {
-      throw new IllegalArgumentException(
-          "optimizer_state has %d values, but the job's optimizer has %d"
-              .formatted(optimizerState.length, stateLength));
-    }
+    requireStateLength(optimizerState, optimizer.getVariableCount() * coefficients.length);
     for (int index = 0; index < coefficients.length; index++) {
       Ranges.requireRange(
           "a sum of squares in optimizer_state",
@@ -205,14 +355,17 @@ public final class Learner {
                 .formatted(derived[index], index, coefficients[index]));
       }
     }
-    return new Model(version, coefficients.clone(), optimizerState.clone());
+    return new Model(version, coefficients.clone(), optimizerState.clone(), emptyTable);
   }
 
   /** Returns the next version, from which training restarts at {@code coefficients}. */
   public Model importCoefficients(Model current, double[] coefficients) {
     validateCoefficients(coefficients);
     return new Model(
-        current.getVersion() + 1, coefficients.clone(), optimizer.createState(coefficients));
+        current.getVersion() + 1,
+        coefficients.clone(),
+        optimizer.createState(coefficients),
+        emptyTable);
   }
 
   /**
@@ -223,7 +376,7 @@ public final class Learner {
     requireCoefficientCount(coefficients);
     for (int index = 0; index < job.getFeatureCount(); index++) {
       String name = "the weight of feature '" + job.features().get(index).name() + "'";
-      job.optimizer().validateCoefficient(name, coefficients[index]);
+      Job.validateWeight(job.features().get(index), job.optimizer(), name, coefficients[index]);
     }
     job.optimizer().validateCoefficient("the intercept", coefficients[job.getFeatureCount()]);
   }

@@ -4,6 +4,8 @@ import io.ecstream.core.numeric.ExactDotProduct;
 import io.ecstream.core.numeric.Float64;
 import io.ecstream.core.numeric.Kernels;
 import io.ecstream.core.numeric.TermList;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rounds the dot products that {@link Kernels#estimateDotProducts} has estimated for a block of
@@ -25,6 +27,8 @@ final class MarginEstimates {
 
   private final double[] rowValues;
   private double intercept;
+  private double @Nullable [] hashedSums;
+  private int firstSumIndex;
   private double weightMagnitudeSum;
   private double errorBound;
 
@@ -45,6 +49,14 @@ final class MarginEstimates {
     weightMagnitudeSum = sum;
   }
 
+  /**
+   * Adds {@code sums[firstIndex + row]} to the margin of each row from now on; null adds nothing.
+   */
+  void setHashedSums(double @Nullable [] sums, int firstIndex) {
+    hashedSums = sums;
+    firstSumIndex = firstIndex;
+  }
+
   /** Returns the shifter with which to estimate rows of values up to {@code maxMagnitude}. */
   double selectShifter(double maxMagnitude) {
     if (!Double.isFinite(maxMagnitude)) {
@@ -62,7 +74,13 @@ final class MarginEstimates {
   double[] roundMargins(int rowCount, RowReader rows) {
     boolean hasUncertainMargin = false;
     for (int row = 0; row < rowCount; row++) {
-      highs[row] = Float64.roundIfCertain(highs[row], lows[row], intercept, errorBound);
+      double addend = intercept;
+      double low = lows[row];
+      if (hashedSums != null) {
+        addend += hashedSums[firstSumIndex + row];
+        low += Float64.computeSumError(intercept, hashedSums[firstSumIndex + row], addend);
+      }
+      highs[row] = Float64.roundIfCertain(highs[row], low, addend, errorBound);
       hasUncertainMargin |= Double.isNaN(highs[row]);
     }
     if (hasUncertainMargin) {
@@ -72,11 +90,18 @@ final class MarginEstimates {
   }
 
   private void recomputeUncertainMargins(int rowCount, RowReader rows) {
-    ExactDotProduct product = new ExactDotProduct(weights, rowValues.length, new TermList(0));
+    // The hashed sum is one more value, whose weight is 1.
+    int featureCount = rowValues.length;
+    double[] factors = Arrays.copyOf(weights, featureCount + 1);
+    factors[featureCount] = 1;
+    double[] values = new double[factors.length];
+    ExactDotProduct product = new ExactDotProduct(factors, factors.length, new TermList(0));
     for (int row = 0; row < rowCount; row++) {
       if (Double.isNaN(highs[row])) {
         rows.readRow(row, rowValues);
-        product.addRow(rowValues, 0);
+        System.arraycopy(rowValues, 0, values, 0, featureCount);
+        values[featureCount] = hashedSums == null ? 0 : hashedSums[firstSumIndex + row];
+        product.addRow(values, 0);
         highs[row] = product.roundSum(intercept);
       }
     }

@@ -28,7 +28,8 @@ final class ModelConverter {
     state = targetOptimizer.createState(coefficients);
   }
 
-  Model convertModel(long version) {
+  /** {@code emptyTable} is that of the target job. */
+  Model convertModel(long version, HashedWeights emptyTable) {
     FeatureMapping mapping = FeatureMapping.matchFeatures(source.features(), target.features());
     double intercept = model.getCoefficients()[source.getFeatureCount()];
     for (int index = 0; index < target.getFeatureCount(); index++) {
@@ -52,7 +53,11 @@ final class ModelConverter {
       }
     }
     setCoefficient(source.getFeatureCount(), target.getFeatureCount(), intercept, 1);
-    return new Model(version, coefficients, state);
+    return new Model(
+        version,
+        coefficients,
+        state,
+        source.hasSameHashLayout(target) ? model.getHashedWeights() : emptyTable);
   }
 
   /** {@code gradientFactor} is the ratio of the coefficient's gradients in target and source. */

@@ -26,13 +26,9 @@ public final class ReferenceRun {
    */
   public synchronized double[] processBatch(
       ByteBuffer standardizedRows, ByteBuffer labels, ByteBuffer sampleWeights) {
-    double[] coefficients = model.getCoefficients();
-    double[] margins = learner.computeMargins(coefficients, standardizedRows);
+    double[] margins = learner.computeMargins(model, standardizedRows);
     if (!isFrozen) {
-      model =
-          learner.applyGradient(
-              model,
-              learner.computeGradient(coefficients, standardizedRows, labels, sampleWeights));
+      model = learner.updateModel(model, standardizedRows, labels, sampleWeights);
     }
     return LittleEndian.decodeDoubles(learner.computePredictions(margins));
   }

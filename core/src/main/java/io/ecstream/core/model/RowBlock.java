@@ -4,6 +4,7 @@ import io.ecstream.core.numeric.Float64;
 import io.ecstream.core.numeric.Kernels;
 import java.nio.DoubleBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Up to 64 rows, copied to an array that fits the L1 cache, and their correctly rounded margins.
@@ -16,13 +17,16 @@ final class RowBlock implements GradientBlock {
   private static final Kernels KERNELS = Kernels.getPreferred();
 
   private final int featureCount;
+  private final int[] hashedIndexes;
   private final int rowCapacity;
   private final double[] values;
   private final MarginEstimates estimates;
   private int rowCount;
   private double maxMagnitude;
 
-  RowBlock(int featureCount) {
+  /** The columns at {@code hashedIndexes} count as zeros. */
+  RowBlock(int featureCount, int[] hashedIndexes) {
+    this.hashedIndexes = hashedIndexes;
     this.featureCount = featureCount;
     rowCapacity = Math.clamp(MAX_VALUES / featureCount, MIN_ROW_CAPACITY, MAX_ROW_CAPACITY);
     values = new double[rowCapacity * featureCount + Kernels.ALIGNMENT];
@@ -33,12 +37,22 @@ final class RowBlock implements GradientBlock {
     estimates.setCoefficients(coefficients);
   }
 
-  void clearRows() {
+  /**
+   * Empties the block. Its next rows add the {@code hashedSums} from {@code firstSumIndex} to their
+   * margins.
+   */
+  void clearRows(double @Nullable [] hashedSums, int firstSumIndex) {
+    estimates.setHashedSums(hashedSums, firstSumIndex);
     rowCount = 0;
   }
 
   void appendRows(DoubleBuffer rows, int firstRow, int count) {
     rows.get(firstRow * featureCount, values, rowCount * featureCount, count * featureCount);
+    for (int index : hashedIndexes) {
+      for (int row = rowCount; row < rowCount + count; row++) {
+        values[row * featureCount + index] = 0;
+      }
+    }
     rowCount += count;
   }
 

@@ -76,12 +76,12 @@ class JobFingerprintTest {
   @Test
   void coversEveryComponentOfAJob() {
     assertThat(
-            Stream.of(Job.class, Feature.class, OptimizerSettings.class)
+            Stream.of(Job.class, Feature.class, OptimizerSettings.class, HashSettings.class)
                 .flatMap(type -> Stream.of(type.getRecordComponents()))
                 .map(RecordComponent::getName))
         .as("the record components; add a new one to JobFingerprint as its class comment describes")
         // The names of the input columns affect no result, so they are not in the fingerprint.
         .filteredOn(name -> !name.equals("columns"))
-        .hasSize(16);
+        .hasSize(21);
   }
 }

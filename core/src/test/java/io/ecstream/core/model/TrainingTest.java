@@ -103,8 +103,8 @@ class TrainingTest {
         .isThrownBy(() -> Model.fromBytes(model.toBytes().limit(25)))
         .withMessageContaining("truncated");
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> Model.fromBytes(model.toBytes().put(0, (byte) 2)))
-        .withMessageContaining("format version 2");
+        .isThrownBy(() -> Model.fromBytes(model.toBytes().put(0, (byte) 3)))
+        .withMessageContaining("format version 3");
   }
 
   @ParameterizedTest

@@ -2,6 +2,7 @@ package io.ecstream.server.admin;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.config.JobFile;
+import io.ecstream.config.ModelMessages;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
@@ -208,21 +209,24 @@ public final class ChangeRequests {
   private ChangeModel.Builder createImport(ImportModelRequest request) {
     Learner learner = getLatestLearner();
     Learner origin = jobs.findLearner(request.getJobEpoch());
-    if (origin == null || !origin.getJob().features().equals(learner.getJob().features())) {
+    if (origin == null
+        || !origin.getJob().features().equals(learner.getJob().features())
+        || !origin.getJob().hashing().equals(learner.getJob().hashing())) {
       throw new IllegalArgumentException(
           "the coefficients are for job_epoch %d, but the latest job (epoch %d) has other features or another scaling; import coefficients for that job"
               .formatted(request.getJobEpoch(), jobs.getLatestEpoch()));
     }
-    double[] coefficients = CoefficientArrays.toArray(request.getCoefficients());
-    learner.validateCoefficients(coefficients);
+    learner.validateCoefficients(CoefficientArrays.toArray(request.getCoefficients()));
+    Learner owner = request.getOptimizerStateCount() == 0 ? learner : origin;
+    Model model =
+        ModelMessages.importModel(
+            owner, 0, request.getCoefficients(), request.getOptimizerStateList());
     ChangeModel.Builder command = createCommand(ChangeKind.CHANGE_KIND_IMPORT);
-    if (request.getOptimizerStateCount() == 0) {
+    if (request.getOptimizerStateCount() == 0 && !learner.hasHashedColumns()) {
       command.getChangeBuilder().setImportedModel(request.getCoefficients());
       return command;
     }
-    double[] state =
-        request.getOptimizerStateList().stream().mapToDouble(Double::doubleValue).toArray();
-    return setRestoredModel(command, origin.createModel(0, coefficients, state), origin);
+    return setRestoredModel(command, model, owner);
   }
 
   private ChangeModel.Builder createRollback(Checkpoint saved) {

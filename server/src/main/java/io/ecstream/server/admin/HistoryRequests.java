@@ -1,10 +1,10 @@
 package io.ecstream.server.admin;
 
+import io.ecstream.config.ModelMessages;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
-import io.ecstream.protocol.CoefficientArrays;
 import io.ecstream.protocol.v1.ExportModelRequest;
 import io.ecstream.protocol.v1.ExportModelResponse;
 import io.ecstream.protocol.v1.GetJobRequest;
@@ -22,7 +22,6 @@ import io.ecstream.server.wire.Command;
 import io.grpc.Status;
 import java.time.Instant;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -183,14 +182,14 @@ public final class HistoryRequests {
     Model model = ModelCodec.readModel(saved, jobs.getLearner(0));
     ExportModelResponse.Builder response =
         ExportModelResponse.newBuilder()
-            .setCoefficients(CoefficientArrays.toMessage(model.getCoefficients()))
+            .setCoefficients(ModelMessages.exportCoefficients(model))
             .setModelVersion(model.getVersion())
             .setNextBatch(saved.getNextBatch())
             .setNextOffset(saved.getNextOffset())
             .setJobEpoch(saved.getJobEpoch())
             .setIsFrozen(saved.getIsFrozen());
     if (request.getIncludesOptimizerState()) {
-      Arrays.stream(model.getOptimizerState()).forEach(response::addOptimizerState);
+      response.addAllOptimizerState(ModelMessages.exportState(model));
     }
     Job job = jobs.getLearner(saved.getJobEpoch()).getJob();
     replica.submitCommand(

@@ -2,6 +2,7 @@ package io.ecstream.server.holder;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.config.ClusterConfig;
+import io.ecstream.core.model.Learner;
 import io.ecstream.server.metadata.BatchMemory;
 import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.metadata.MetadataReplica;
@@ -134,13 +135,18 @@ final class DispatchLoader {
     Purpose purpose = options.purpose();
     Predicate<OrderedBatch> isLoaded = entry -> payloads.containsKey(entry.getRecord().getId());
     for (List<OrderedBatch> part : splitEntries(entries, isLoaded, purpose)) {
+      Learner learner = replica.getJobs().getLearner(part.getFirst().getJobEpoch());
+      // Only the sinks have the hashed weights, so they train whatever the plan is.
+      if (learner.hasHashedColumns() && purpose == Purpose.SECOND_TRAINER) {
+        continue;
+      }
       ProcessorPool.RunLoad load = computeLoad(part);
       Dispatch dispatch =
           new Dispatch(
               nextDispatchId++,
               part,
-              replica.getJobs().getLearner(part.getFirst().getJobEpoch()),
-              options.trainer(),
+              learner,
+              learner.hasHashedColumns() ? Trainer.TRAINER_SINK : options.trainer(),
               purpose.sendsPieces()
                   ? pool.selectProcessors(load, options.choice(), environment.getNanoTime())
                   : List.of(),

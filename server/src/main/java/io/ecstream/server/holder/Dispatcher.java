@@ -9,6 +9,7 @@ import io.ecstream.server.holder.DispatchEncoder.LoadedBatch;
 import io.ecstream.server.holder.DispatchLoader.Purpose;
 import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.metadata.JobCatalog;
+import io.ecstream.server.payload.HashedRows;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.training.HandoffTrainer;
 import io.ecstream.server.training.TrainingRun;
@@ -112,7 +113,7 @@ final class Dispatcher {
             manifestSender.sendManifests(dispatch, batches);
           }
           return new Content(
-              batches,
+              batches.stream().map(batch -> clearHashedColumns(batch, dispatch)).toList(),
               dispatch.trainer() == Trainer.TRAINER_HOLDER
                   ? DispatchEncoder.createTrainingRun(dispatch, batches)
                   : null);
@@ -121,6 +122,13 @@ final class Dispatcher {
           waiting.content = content;
           advanceDispatch(waiting);
         });
+  }
+
+  private static LoadedBatch clearHashedColumns(LoadedBatch batch, Dispatch dispatch) {
+    return new LoadedBatch(
+        batch.entry(),
+        batch.resultColumns(),
+        HashedRows.clearHashedColumns(batch.rows(), dispatch.learner()));
   }
 
   /** Takes the answer of the first sink. */

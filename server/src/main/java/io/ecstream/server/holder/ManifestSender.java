@@ -1,6 +1,7 @@
 package io.ecstream.server.holder;
 
 import io.ecstream.server.holder.DispatchEncoder.LoadedBatch;
+import io.ecstream.server.payload.HashedRows;
 import io.ecstream.server.runtime.Network;
 import io.ecstream.server.wire.Manifest;
 import io.ecstream.server.wire.Manifests;
@@ -79,7 +80,8 @@ final class ManifestSender {
         manifest.setTrainingRows(rows);
       }
       if (part.hasEvents()) {
-        manifest.setEvents(batch.resultColumns());
+        manifest.setEvents(
+            HashedRows.addHashedColumns(batch.resultColumns(), batch.rows(), dispatch.learner()));
       }
       if (rows != null || part.hasEvents()) {
         manifests.addManifests(manifest);

@@ -19,11 +19,14 @@ public record BatchMemory(JobCatalog jobs, int dataPieceCount) {
 
   /**
    * Returns the bytes of {@code entry} in the window of {@code sinkPair}. Of another pair's
-   * micro-batch, a sink receives only the labelled rows.
+   * micro-batch, a sink receives only the labelled rows. Either way, it keeps a model version.
    */
   public long computeWindowBytes(OrderedBatch entry, int sinkPair) {
-    return entry.getSinkPair() == sinkPair || !entry.hasRecord()
-        ? computeBytes(entry)
-        : computeBytes(entry) * entry.getLabelledCount() / entry.getEventCount();
+    long rowBytes =
+        entry.getSinkPair() == sinkPair || !entry.hasRecord()
+            ? computeBytes(entry)
+            : computeBytes(entry) * entry.getLabelledCount() / entry.getEventCount();
+    return rowBytes
+        + jobs.getLearner(entry.getJobEpoch()).boundHashedUpdateBytes(entry.getLabelledCount());
   }
 }

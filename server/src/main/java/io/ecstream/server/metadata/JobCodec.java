@@ -45,6 +45,7 @@ public final class JobCodec {
             entry.getL2(),
             entry.getGradientClip()),
         entry.getMaxBatchEvents(),
-        JobDescriptions.getColumns(description));
+        JobDescriptions.getColumns(description),
+        JobDescriptions.getHashSettings(description));
   }
 }

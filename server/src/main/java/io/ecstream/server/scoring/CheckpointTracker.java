@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CheckpointTracker {
   /** With the widest model, a checkpoint still fits a command. */
-  private static final int MAX_CHANGE_MODEL_BYTES = 1 << 20;
+  private static final int MAX_CHANGE_MODEL_BYTES = 2 << 20;
 
   private final Environment environment;
   private Checkpoint checkpoint;

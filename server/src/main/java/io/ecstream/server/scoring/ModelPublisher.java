@@ -115,7 +115,9 @@ final class ModelPublisher {
       while (trained.getFirstBatch() + trained.getNextModelsCount() < update.entry.getBatch()) {
         trained.addNextModels(ByteString.EMPTY);
       }
-      trained.addNextModels(UnsafeByteOperations.unsafeWrap(update.getNextModel().toBytes()));
+      Model previous = Objects.requireNonNull(update.findScoringModel());
+      trained.addNextModels(
+          UnsafeByteOperations.unsafeWrap(update.getNextModel().encodeUpdate(previous)));
     }
     return NodeMessage.newBuilder().setTrainedModels(trained).build();
   }

@@ -8,6 +8,8 @@ import io.ecstream.core.model.Model;
 import io.ecstream.protocol.ByteStrings;
 import io.ecstream.protocol.v1.PackedEvents;
 import io.ecstream.protocol.v1.ResultBatch;
+import io.ecstream.server.metadata.JobCatalog;
+import io.ecstream.server.payload.HashedRows;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.wire.OrderedBatch;
@@ -25,19 +27,23 @@ final class ResultDecoder {
 
   /** What a worker needs of a task, which itself belongs to the role thread. */
   private record Input(
-      OrderedBatch entry, PackedEvents events, Model model, List<@Nullable ByteBuffer> products) {}
+      OrderedBatch entry,
+      PackedEvents events,
+      Learner learner,
+      Model model,
+      List<@Nullable ByteBuffer> products) {}
 
   private final Environment environment;
   private final ErasureCode code;
-  private final Learner learner;
+  private final JobCatalog jobs;
   private final ScoringMetrics metrics;
   private final List<BatchTask> queuedTasks = new ArrayList<>();
 
   ResultDecoder(
-      Environment environment, ErasureCode code, Learner learner, ScoringMetrics metrics) {
+      Environment environment, ErasureCode code, JobCatalog jobs, ScoringMetrics metrics) {
     this.environment = environment;
     this.code = code;
-    this.learner = learner;
+    this.jobs = jobs;
     this.metrics = metrics;
   }
 
@@ -50,7 +56,9 @@ final class ResultDecoder {
   /** A task waits for its scoring model, since its replies can precede this sink's update chain. */
   void startWorkers() {
     List<BatchTask> readyTasks =
-        queuedTasks.stream().filter(task -> task.findScoringModel() != null).toList();
+        queuedTasks.stream()
+            .filter(task -> task.findScoringModel() != null && !task.isDiscarded())
+            .toList();
     for (List<BatchTask> tasks : Lists.partition(readyTasks, BATCHES_PER_WORKER_TASK)) {
       List<Input> inputs = tasks.stream().map(this::collectInput).toList();
       environment.compute(
@@ -76,23 +84,26 @@ final class ResultDecoder {
     return new Input(
         task.entry,
         Objects.requireNonNull(task.findEvents()),
+        jobs.getLearner(task.entry.getJobEpoch()),
         Objects.requireNonNull(task.findScoringModel()),
         products);
   }
 
   private ResultBatch decodeResults(Input input) {
+    Learner learner = input.learner();
     double[] coefficients = input.model().getCoefficients();
     double[] margins =
         code.decodeMargins(
             input.products().toArray(new ByteBuffer[0]),
             input.entry().getEventCount(),
-            coefficients[coefficients.length - 1]);
+            coefficients[coefficients.length - 1],
+            HashedRows.sumHashedWeights(input.events(), learner, input.model()));
     ResultBatch results =
         ResultBatch.newBuilder()
             .setBatch(input.entry().getBatch())
             .setFirstOffset(input.entry().getFirstOffset())
             .setModelVersion(input.model().getVersion())
-            .setPackedEvents(input.events())
+            .setPackedEvents(input.events().toBuilder().clearFeatures())
             .setPredictions(UnsafeByteOperations.unsafeWrap(learner.computePredictions(margins)))
             .build();
     // The events are a view of a message that also holds training rows, which results must not pin.

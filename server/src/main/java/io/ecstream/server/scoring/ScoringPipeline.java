@@ -86,7 +86,7 @@ public final class ScoringPipeline {
     this.environment = environment;
     this.jobs = jobs;
     checkpoints = new CheckpointTracker(environment, start);
-    // The initial model and the loss are those of the first job.
+    // The initial model is that of the first job.
     Learner learner = jobs.getLearner(0);
     int dataPieceCount = config.dataPieceCount();
     code = ErasureCode.of(dataPieceCount, config.parityPieceCount());
@@ -96,7 +96,7 @@ public final class ScoringPipeline {
             config.settings().plan(),
             config.getNodeIds(NodeRole.SOURCE).size(),
             environment.getNanoTime());
-    decoder = new ResultDecoder(environment, code, learner, metrics);
+    decoder = new ResultDecoder(environment, code, jobs, metrics);
     memory = new BatchMemory(jobs, dataPieceCount);
 
     models = new ModelSender(environment.getNetwork());
@@ -263,6 +263,10 @@ public final class ScoringPipeline {
   }
 
   private Plan selectPlan(long nowNanos) {
+    // Only the sinks have the hashed weights.
+    if (jobs.getLearner(jobs.getLatestEpoch()).hasHashedColumns()) {
+      return Plan.LOOKAHEAD;
+    }
     return planSelector.selectPlan(
         chain.getPendingUpdateCount(), hedgeControl.getRoundTripNanos(), nowNanos);
   }

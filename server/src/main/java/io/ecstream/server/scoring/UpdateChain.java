@@ -6,6 +6,7 @@ import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
 import io.ecstream.protocol.CoefficientArrays;
 import io.ecstream.protocol.v1.ChangeKind;
+import io.ecstream.server.payload.HashedRows;
 import io.ecstream.server.payload.Rows;
 import io.ecstream.server.wire.EntrySkip;
 import io.ecstream.server.wire.PackedRows;
@@ -110,13 +111,14 @@ final class UpdateChain {
               ? metrics.lookaheadUpdates()
               : metrics.handoffUpdates())
           .increment();
-      return Model.fromBytes(trainedModel.bytes().asReadOnlyByteBuffer());
+      return model.applyUpdate(trainedModel.bytes().asReadOnlyByteBuffer());
     }
     PackedRows rows = task.findTrainingRows();
     if (rows != null) {
       metrics.lookaheadUpdates().increment();
       metrics.trainedEvents().increment(rows.getRowCount());
-      return Rows.unpackRows(rows, learner.getFeatureCount()).updateModel(learner, model);
+      return HashedRows.updateModel(
+          Rows.unpackRows(rows, learner.getFeatureCount()), learner, model);
     }
     Gradient gradient = sumPartialGradients(task);
     if (gradient == null) {

@@ -85,6 +85,11 @@ final class FeatureStatistics {
       for (int column = 0; column < sums.length; column++) {
         Feature feature = job.features().get(column);
         double value = (rows.get() - feature.offset()) / feature.scale();
+        if (feature.isHashed()) {
+          // A hash has no magnitude, so it neither drifts nor is clipped.
+          presentCounts[column] += Double.isNaN(value) ? 0 : 1;
+          continue;
+        }
         if (!Double.isNaN(value)) {
           presentCounts[column]++;
           UnscaledReference reference = references[column];

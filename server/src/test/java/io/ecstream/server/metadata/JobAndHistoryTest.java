@@ -5,6 +5,7 @@ import static io.ecstream.server.metadata.MetadataDriver.createRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.core.model.Feature;
+import io.ecstream.core.model.HashSettings;
 import io.ecstream.core.model.InputColumns;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Loss;
@@ -41,13 +42,17 @@ class JobAndHistoryTest {
   void storesEveryComponentOfAJob() {
     Job job =
         new Job(
-            List.of(new Feature("x", -0.0, 1.0 / 3)),
-            List.of(-0.0),
+            List.of(
+                new Feature("x", -0.0, 1.0 / 3),
+                Feature.createHashed("y", 0),
+                Feature.createHashed("z", 2)),
+            List.of(-0.0, 0.0, 0.0),
             2,
             Loss.SQUARED,
-            new OptimizerSettings(OptimizerSettings.Type.FTRL, 3, 4, 5, 6),
+            new OptimizerSettings(OptimizerSettings.Type.FTRL, 3, 0, 5, 6),
             7000,
-            new InputColumns("a", "b", "c"));
+            new InputColumns("a", "b", "c"),
+            new HashSettings(List.of(new HashSettings.Cross("z", "y")), 9));
     assertThat(
             JobCodec.decodeJob(
                 Protobufs.parseMessage(
@@ -55,7 +60,7 @@ class JobAndHistoryTest {
         .isEqualTo(job);
     assertThat(Job.class.getRecordComponents())
         .as("add a new component to JobCodec and to this test")
-        .hasSize(7);
+        .hasSize(8);
   }
 
   @Test

@@ -1,12 +1,16 @@
 package io.ecstream.server.simulation;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Loss;
 import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.TextHash;
 import io.ecstream.protocol.v1.EventColumns;
 import java.nio.ByteBuffer;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.DoubleSupplier;
 import java.util.random.RandomGenerator;
@@ -50,7 +54,7 @@ class EventGenerator {
         .setEventIds(ByteString.copyFrom(eventIds.flip()))
         .setLabels(createColumn(eventCount, this::drawLabel))
         .setSampleWeights(createColumn(weightCount, () -> random.nextDouble(3)))
-        .setFeatures(createColumn(eventCount * job.getFeatureCount(), this::drawFeature))
+        .setFeatures(createFeatures(eventCount))
         .build();
   }
 
@@ -59,6 +63,16 @@ class EventGenerator {
     EventColumns events = createEvents();
     int valueCount = Columns.countEvents(events) * laterJob.getFeatureCount();
     return events.toBuilder().setFeatures(createColumn(valueCount, this::drawFeature)).build();
+  }
+
+  private ByteString createFeatures(int eventCount) {
+    Iterator<Feature> features = Iterables.cycle(job.features()).iterator();
+    return createColumn(
+        eventCount * job.getFeatureCount(),
+        () ->
+            features.next().isHashed()
+                ? TextHash.hashText("x".repeat(random.nextInt(6)))
+                : drawFeature());
   }
 
   private double drawLabel() {

@@ -1,6 +1,7 @@
 package io.ecstream.server.simulation;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.config.ModelMessages;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Model;
 import io.ecstream.core.model.ReferenceRun;
@@ -192,7 +193,7 @@ final class ExpectedResults {
     Invariant.MODEL_VERSION_IS_EXACT.requireCondition(
         export.getNextBatch() >= committedBatchCount
             && export.getModelVersion() == expected.getVersion()
-            && Arrays.equals(toArray(export.getCoefficients()), expected.getCoefficients()),
+            && export.getCoefficients().equals(ModelMessages.exportCoefficients(expected)),
         () ->
             "the export after %d entries is %s, not %s"
                 .formatted(committedBatchCount, export, expected));

@@ -46,6 +46,7 @@ final class ModelAdministrator implements Administrator {
     if (!isStopped
         && isFinished()
         && importCount < MAX_IMPORT_COUNT
+        && !cluster.config.job().hasHashedColumns()
         && cluster.random.nextInt(4) == 0) {
       importCount++;
       Coefficients.Builder coefficients =

@@ -10,6 +10,7 @@ import io.ecstream.config.Settings;
 import io.ecstream.config.SettingsFormat;
 import io.ecstream.config.ZoneRules;
 import io.ecstream.core.model.Feature;
+import io.ecstream.core.model.HashSettings;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Loss;
 import io.ecstream.core.model.OptimizerSettings;
@@ -90,6 +91,38 @@ public record Scenario(Kind kind, ClusterConfig config, long maxQueueBytes) {
         kind == Kind.CHAOS && random.nextBoolean()
             ? 16L << random.nextInt(10, 15)
             : UNREACHED_QUEUE_BYTES);
+  }
+
+  /** Replaces the job by one that has hashed columns around its first feature. */
+  Scenario withHashedColumns(RandomGenerator random) {
+    Job job = config.job();
+    List<Feature> features =
+        List.of(
+            Feature.createHashed("a", 0), job.features().getFirst(), Feature.createHashed("b", 3));
+    OptimizerSettings optimizer =
+        new OptimizerSettings(job.optimizer().type(), 0.01, 0, job.optimizer().l2(), 100);
+    Job hashedJob =
+        new Job(
+            features,
+            List.of(0.0, 0.5, 0.0),
+            job.initialIntercept(),
+            job.loss(),
+            optimizer,
+            job.maxBatchEvents(),
+            job.columns(),
+            new HashSettings(List.of(new HashSettings.Cross("a", "b")), random.nextInt(6, 9)));
+    return new Scenario(
+        kind,
+        new ClusterConfig(
+            config.clusterId(),
+            hashedJob,
+            config.dataPieceCount(),
+            config.parityPieceCount(),
+            config.subscriptions(),
+            config.settings(),
+            null,
+            config.nodes()),
+        maxQueueBytes);
   }
 
   /** Returns this scenario with {@code pairCount} sink pairs. */

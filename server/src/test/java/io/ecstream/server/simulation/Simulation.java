@@ -87,6 +87,17 @@ final class Simulation {
         MIXED_VARIANTS.get(Math.floorMod(seed, MIXED_VARIANTS.size())));
   }
 
+  /** Returns a run of a job with hashed columns, on one to three sink pairs. */
+  static Simulation createWithHashedColumns(long seed) {
+    return new Simulation(
+        seed,
+        random ->
+            Scenario.drawScenario(random)
+                .withHashedColumns(random)
+                .withSinkPairs(random.nextInt(1, 4)),
+        Workload.Variant.BASIC);
+  }
+
   /** Returns a run under any faults in which controllers, sources and sinks share three hosts. */
   static Simulation createWithSharedHosts(long seed) {
     return new Simulation(

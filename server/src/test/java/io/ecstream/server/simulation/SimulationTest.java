@@ -42,6 +42,11 @@ final class SimulationTest {
   }
 
   @Test
+  void keepsEveryPromiseWithHashedColumns() throws InterruptedException {
+    runSeeds("0..19", Simulation::createWithHashedColumns);
+  }
+
+  @Test
   void keepsEveryPromiseAcrossScalingUpdates() throws InterruptedException {
     runSeeds("0..39", Simulation::createWithScalingUpdates);
   }

@@ -33,9 +33,11 @@ final class FormulaReference implements Reference {
   /** {@code coefficients} are the weights and then the intercept. */
   FormulaReference(Workload workload, double[] coefficients) {
     Job job = workload.getJob();
-    if (job.loss() != Loss.LOGISTIC || job.optimizer().type() != OptimizerSettings.Type.SGD) {
+    if (job.loss() != Loss.LOGISTIC
+        || job.optimizer().type() != OptimizerSettings.Type.SGD
+        || job.hasHashedColumns()) {
       throw new IllegalArgumentException(
-          "--reference formula needs a job with the logistic loss and sgd; use --reference exact");
+          "--reference formula needs a job with the logistic loss and sgd, and no hashed column; use --reference exact");
     }
     this.workload = workload;
     optimizer = job.optimizer();

@@ -12,9 +12,14 @@ public enum ReferenceKind {
   /** See {@link ExactReference}. */
   EXACT;
 
-  /** Returns {@link #FORMULA} for the default loss and optimizer, under which it is stable. */
+  /**
+   * Returns {@link #FORMULA} for the default loss and optimizer, under which it is stable, unless a
+   * column is hashed.
+   */
   public static ReferenceKind selectDefault(Job job) {
-    return job.loss() == Loss.LOGISTIC && job.optimizer().equals(OptimizerSettings.DEFAULTS)
+    return job.loss() == Loss.LOGISTIC
+            && job.optimizer().equals(OptimizerSettings.DEFAULTS)
+            && !job.hasHashedColumns()
         ? FORMULA
         : EXACT;
   }

@@ -3,6 +3,7 @@ package io.ecstream.verify.workload;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.numeric.LittleEndian;
+import io.ecstream.protocol.TextHash;
 import io.ecstream.protocol.v1.EventColumns;
 import java.nio.ByteBuffer;
 import java.util.Locale;
@@ -50,9 +51,19 @@ public enum SyntheticData implements Dataset {
         IntStream.range(0, featureCount).mapToObj(this::createFeature).toList());
   }
 
+  /** Returns the main job with five more columns, which are hashed, and their ten crosses. */
+  public Job createHashedJob(int featureCount) {
+    return HashedColumns.addColumns(createJob(featureCount));
+  }
+
   /** Returns whether {@code job} standardizes this data. */
   public boolean fitsJob(Job job) {
-    return this == GAUSSIAN || job.features().equals(createJob(job.getFeatureCount()).features());
+    return this == GAUSSIAN
+        || IntStream.range(0, job.getFeatureCount())
+            .allMatch(
+                index ->
+                    job.features().get(index).isHashed()
+                        || job.features().get(index).equals(createFeature(index)));
   }
 
   @Override
@@ -75,6 +86,12 @@ public enum SyntheticData implements Dataset {
       double margin = HIDDEN_INTERCEPT;
       for (int index = 0; index < featureCount; index++) {
         Feature feature = job.features().get(index);
+        if (feature.isHashed()) {
+          int rank = HashedColumns.drawRank(feature, (double) row / rowCount, random);
+          features.putDouble(TextHash.hashText(feature.name() + rank));
+          margin += hiddenWeights[index] * (rank % 3 - 1);
+          continue;
+        }
         double value = drawValue(index, feature, random);
         features.putDouble(value);
         if (!Double.isNaN(value)) {

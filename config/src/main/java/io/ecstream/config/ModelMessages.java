@@ -1,0 +1,39 @@
+package io.ecstream.config;
+
+import com.google.common.primitives.Doubles;
+import io.ecstream.core.model.Learner;
+import io.ecstream.core.model.Model;
+import io.ecstream.protocol.CoefficientArrays;
+import io.ecstream.protocol.v1.Coefficients;
+import java.util.List;
+
+/** Converts a model to and from its values in the public API. */
+public final class ModelMessages {
+  private ModelMessages() {}
+
+  public static Coefficients exportCoefficients(Model model) {
+    return CoefficientArrays.toMessage(model.getCoefficients()).toBuilder()
+        .addAllHashedWeights(Doubles.asList(model.getHashedWeights().exportWeights()))
+        .addAllLatestValues(Doubles.asList(model.getHashedWeights().exportLatestValues()))
+        .build();
+  }
+
+  public static List<Double> exportState(Model model) {
+    return Doubles.asList(model.exportState());
+  }
+
+  /**
+   * Returns a model of the job of {@code learner}. An empty {@code state} resets the optimizer.
+   *
+   * @throws IllegalArgumentException if the job cannot train from these values
+   */
+  public static Model importModel(
+      Learner learner, long version, Coefficients coefficients, List<Double> state) {
+    return learner.importModel(
+        version,
+        CoefficientArrays.toArray(coefficients),
+        Doubles.toArray(coefficients.getHashedWeightsList()),
+        Doubles.toArray(coefficients.getLatestValuesList()),
+        Doubles.toArray(state));
+  }
+}

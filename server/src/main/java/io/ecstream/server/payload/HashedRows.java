@@ -1,0 +1,72 @@
+package io.ecstream.server.payload;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.ecstream.core.model.Learner;
+import io.ecstream.core.model.Model;
+import io.ecstream.packing.ColumnSelection;
+import io.ecstream.packing.FloatMatrix;
+import io.ecstream.protocol.ByteStrings;
+import io.ecstream.protocol.v1.PackedEvents;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides the features of a micro-batch between sinks and processors. A lookup is not linear, so it
+ * cannot run on coded data: the hashed columns are the {@code features} of the manifest, and the
+ * pieces have zeros instead. Every method also takes a job without hashed columns.
+ */
+public final class HashedRows {
+  private HashedRows() {}
+
+  /** Returns the events of the manifest of {@code rows}. */
+  public static PackedEvents addHashedColumns(
+      PackedEvents resultColumns, Rows rows, Learner learner) {
+    if (!learner.hasHashedColumns()) {
+      return resultColumns;
+    }
+    FloatMatrix hashed = ColumnSelection.selectColumns(rows.features(), learner.getHashedIndexes());
+    return resultColumns.toBuilder()
+        .setFeatures(UnsafeByteOperations.unsafeWrap(hashed.viewBytes()))
+        .build();
+  }
+
+  /** Returns the rows that the processors compute on. */
+  public static Rows clearHashedColumns(Rows rows, Learner learner) {
+    if (!learner.hasHashedColumns()) {
+      return rows;
+    }
+    FloatMatrix dense = ColumnSelection.clearColumns(rows.features(), learner.getHashedIndexes());
+    return new Rows(dense, rows.isStandardized(), rows.labels(), rows.sampleWeights());
+  }
+
+  /** Returns the model after {@code rows}, which are a micro-batch or its labelled rows. */
+  public static Model updateModel(Rows rows, Learner learner, Model model) {
+    if (!learner.hasHashedColumns()) {
+      return rows.updateModel(learner, model);
+    }
+    FloatMatrix features = rows.features();
+    FloatMatrix plain =
+        new FloatMatrix(features.unpackRows(), features.getRowCount(), features.getColumnCount());
+    Rows standardized =
+        new Rows(plain, rows.isStandardized(), rows.labels(), rows.sampleWeights())
+            .standardizeRows(learner);
+    return learner.updateModel(
+        model,
+        standardized.features().viewBytes(),
+        standardized.labels().asReadOnlyByteBuffer(),
+        standardized.sampleWeights().asReadOnlyByteBuffer());
+  }
+
+  /** Returns each row's sum of hashed weights, given the events of its manifest; or null. */
+  public static double @Nullable [] sumHashedWeights(
+      PackedEvents events, Learner learner, Model model) {
+    if (!learner.hasHashedColumns()) {
+      return null;
+    }
+    return learner.sumHashedWeights(
+        model,
+        new FloatMatrix(
+            ByteStrings.viewArray(events.getFeatures()),
+            events.getEventCount(),
+            learner.getHashedIndexes().length));
+  }
+}
