@@ -4,7 +4,6 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntFunction;
 
 /**
  * Packs row-major float64 values column by column, in the {@link FloatColumnFormat}. Every bit
@@ -18,9 +17,6 @@ public final class FloatMatrixCodec {
   private static final ThreadLocal<PackedWriter> WRITERS =
       ThreadLocal.withInitial(() -> new PackedWriter(0));
 
-  private static final ThreadLocal<RowTransposer> TRANSPOSERS =
-      ThreadLocal.withInitial(RowTransposer::new);
-
   private FloatMatrixCodec() {}
 
   /** Returns the packed matrix, which is a view of {@code rows} if packing saves nothing. */
@@ -31,12 +27,7 @@ public final class FloatMatrixCodec {
               .formatted(rows.remaining(), rowCount, columnCount));
     }
     ByteBuffer source = rows.slice().order(ByteOrder.LITTLE_ENDIAN);
-    if (rowCount < MIN_PACKED_ROWS || !RowTransposer.canTranspose(rowCount, columnCount)) {
-      return tryPackColumns(new PlainColumnReader(source, rowCount, columnCount)).orElse(source);
-    }
-    double[][] columns =
-        TRANSPOSERS.get().transposeRows(source.asDoubleBuffer(), rowCount, columnCount);
-    return tryPackColumns(rowCount, columnCount, column -> columns[column]).orElse(source);
+    return tryPackColumns(new PlainColumnReader(source, rowCount, columnCount)).orElse(source);
   }
 
   /** Returns the packed matrix of the rows of all {@code parts}, of which there is at least one. */
@@ -76,27 +67,18 @@ public final class FloatMatrixCodec {
 
   /** Returns empty if packing saves nothing. */
   private static Optional<ByteBuffer> tryPackColumns(ColumnReader columns) {
-    double[] values = new double[columns.getRowCount() + ColumnReader.PADDING];
-    return tryPackColumns(
-        columns.getRowCount(),
-        columns.getColumnCount(),
-        column -> {
-          columns.readColumn(values);
-          return values;
-        });
-  }
-
-  /** Calls {@code columns} with each index in ascending order. */
-  private static Optional<ByteBuffer> tryPackColumns(
-      int rowCount, int columnCount, IntFunction<double[]> columns) {
+    int rowCount = columns.getRowCount();
+    int columnCount = columns.getColumnCount();
     if (rowCount < MIN_PACKED_ROWS) {
       return Optional.empty();
     }
     PackedWriter writer = WRITERS.get();
     writer.clearBytes();
     FloatColumnEncoder encoder = FloatColumnEncoder.getThreadEncoder(rowCount);
+    double[] values = new double[rowCount + ColumnReader.PADDING];
     for (int column = 0; column < columnCount; column++) {
-      encoder.writeColumn(columns.apply(column), rowCount, writer);
+      columns.readColumn(values);
+      encoder.writeColumn(values, rowCount, writer);
     }
     return writer.getSize() < countPlainBytes(rowCount, columnCount)
         ? Optional.of(writer.toBuffer())
