@@ -26,13 +26,15 @@ final class CodePacker {
     if (width == 0) {
       return;
     }
-    int groupCount = width > MAX_PAIR_WIDTH ? 0 : count / GROUP_SIZE;
+    int groupCount = width == Long.SIZE ? 0 : count / GROUP_SIZE;
     if (width <= MAX_QUAD_WIDTH) {
       packQuads(values, groupCount * GROUP_SIZE, base, width, target, offset);
-    } else {
+    } else if (width <= MAX_PAIR_WIDTH) {
       packPairs(values, groupCount * GROUP_SIZE, base, width, target, offset);
+    } else {
+      packWideCodes(values, groupCount * GROUP_SIZE, base, width, target, offset);
     }
-    packSingleCodes(
+    packRemainingCodes(
         values, groupCount * GROUP_SIZE, count, base, width, target, offset + groupCount * width);
   }
 
@@ -66,7 +68,20 @@ final class CodePacker {
     }
   }
 
-  private static void packSingleCodes(
+  private static void packWideCodes(
+      long[] values, int count, long base, int width, byte[] target, int firstOffset) {
+    int offset = firstOffset;
+    for (int index = 0; index < count; index += GROUP_SIZE, offset += width) {
+      long previous = 0;
+      for (int position = 0; position < GROUP_SIZE; position++) {
+        long code = values[index + position] - base;
+        writeBits(target, offset, position * width, previous, code, width);
+        previous = code;
+      }
+    }
+  }
+
+  private static void packRemainingCodes(
       long[] values, int start, int end, long base, int width, byte[] target, int firstOffset) {
     int offset = firstOffset;
     long carry = 0;
