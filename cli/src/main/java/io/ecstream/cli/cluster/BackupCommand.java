@@ -5,6 +5,7 @@ import io.ecstream.launcher.backup.ClusterBackup;
 import io.ecstream.protocol.v1.BackupManifest;
 import io.ecstream.protocol.v1.BackupState;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -45,10 +46,11 @@ final class BackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    PrintWriter errors = spec.commandLine().getErr();
+    errors.println(
+        "Waiting until the acknowledged events are scored, and copying the unconsumed results.");
     BackupManifest manifest = ClusterBackup.writeBackup(directory, file, scoringTimeout);
-    spec.commandLine()
-        .getErr()
-        .printf("Wrote %d bytes to %s: %s.%n", Files.size(file), file, describeBackup(manifest));
+    errors.printf("Wrote %d bytes to %s: %s.%n", Files.size(file), file, describeBackup(manifest));
     return 0;
   }
 

@@ -74,10 +74,17 @@ public final class BackupReader implements AutoCloseable {
     caller.callMethod(AdminGrpc.getUpdateBackupLeaseMethod(), createRequest(Action.ACTION_OPEN));
     hasLease = true;
     channels.schedulePeriodically(this::renewLease, RENEWAL_INTERVAL_MILLIS);
-    BackupState state =
-        new UnaryCaller(channels, scoringTimeout, 0)
-            .callWaitingMethod(
-                AdminGrpc.getReadBackupStateMethod(), BackupStateRequest.getDefaultInstance());
+    BackupState state;
+    try {
+      state =
+          new UnaryCaller(channels, scoringTimeout, 0)
+              .callWaitingMethod(
+                  AdminGrpc.getReadBackupStateMethod(), BackupStateRequest.getDefaultInstance());
+    } catch (UnknownOutcomeException e) {
+      throw new ClientException(
+          "no backup was taken: no sink scored the acknowledged events within %d s; check that the processors and sinks are running"
+              .formatted(scoringTimeout.toSeconds()));
+    }
     for (SinkPair pair : state.getSinkPairsList()) {
       cursors.add(new PairCursor(config, state, pair));
     }

@@ -3,8 +3,6 @@ package io.ecstream.launcher.backup;
 import static io.ecstream.launcher.backup.BackupHeader.HEADER_BYTES;
 
 import com.google.common.collect.AbstractIterator;
-import com.google.common.hash.Hashing;
-import com.google.common.hash.HashingInputStream;
 import io.ecstream.protocol.v1.BackupManifest;
 import io.ecstream.protocol.v1.BackupResults;
 import java.io.BufferedInputStream;
@@ -18,6 +16,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a backup file, after verifying all of it. {@link BackupHeader} has the layout. */
@@ -83,11 +83,11 @@ final class BackupFileReader implements Closeable {
                   channel.size(),
                   expectedBytes));
     }
-    HashingInputStream hashing = new HashingInputStream(Hashing.sha256(), input);
-    hashing.transferTo(OutputStream.nullOutputStream());
-    if (!hashing.hash().equals(header.bodyHash())) {
+    CheckedInputStream checked = new CheckedInputStream(input, new CRC32C());
+    checked.transferTo(OutputStream.nullOutputStream());
+    if ((int) checked.getChecksum().getValue() != header.bodyChecksum()) {
       throw new IOException(
-          "the backup %s is damaged: its content does not match its SHA-256".formatted(file));
+          "the backup %s is damaged: its content does not match its checksum".formatted(file));
     }
   }
 }

@@ -2,8 +2,6 @@ package io.ecstream.launcher.backup;
 
 import static io.ecstream.launcher.backup.BackupHeader.HEADER_BYTES;
 
-import com.google.common.hash.Hashing;
-import com.google.common.hash.HashingOutputStream;
 import com.google.protobuf.MessageLite;
 import io.ecstream.files.FileSync;
 import java.io.BufferedOutputStream;
@@ -17,6 +15,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Objects;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 
 /**
  * Writes a backup to a temporary file, which only its owner can read, and renames that when it is
@@ -32,7 +32,7 @@ final class BackupFileWriter implements Closeable {
   private final Path directory;
   private final Path temporaryFile;
   private final FileChannel channel;
-  private final HashingOutputStream body;
+  private final CheckedOutputStream body;
   private long unsyncedBytes;
 
   BackupFileWriter(Path target) throws IOException {
@@ -49,9 +49,9 @@ final class BackupFileWriter implements Closeable {
     temporaryFile.toFile().deleteOnExit();
     channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE).position(HEADER_BYTES);
     body =
-        new HashingOutputStream(
-            Hashing.sha256(),
-            new BufferedOutputStream(Channels.newOutputStream(channel), BUFFER_BYTES));
+        new CheckedOutputStream(
+            new BufferedOutputStream(Channels.newOutputStream(channel), BUFFER_BYTES),
+            new CRC32C());
   }
 
   void appendMessage(MessageLite message) throws IOException {
@@ -66,7 +66,8 @@ final class BackupFileWriter implements Closeable {
   /** Replaces the target durably. */
   void commitFile() throws IOException {
     body.flush();
-    BackupHeader header = new BackupHeader(channel.position() - HEADER_BYTES, body.hash());
+    BackupHeader header =
+        new BackupHeader(channel.position() - HEADER_BYTES, (int) body.getChecksum().getValue());
     Channels.newOutputStream(channel.position(0)).write(header.toBytes().array());
     channel.force(/* metaData= */ true);
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);

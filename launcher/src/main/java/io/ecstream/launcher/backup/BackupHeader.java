@@ -1,10 +1,8 @@
 package io.ecstream.launcher.backup;
 
-import com.google.common.hash.HashCode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.Arrays;
 
 /**
  * The start of a backup file. Integers are big-endian.
@@ -13,18 +11,18 @@ import java.util.Arrays;
  *   0  magic           8   "ECBACKUP"
  *   8  format version  4
  *  12  body length     8
- *  20  SHA-256        32   of the body
- *  52  body: a BackupManifest, then any number of BackupResults, each after its varint length
+ *  20  CRC-32C         4   of the body
+ *  24  body: a BackupManifest, then any number of BackupResults, each after its varint length
  * </pre>
  */
-record BackupHeader(long bodyBytes, HashCode bodyHash) {
-  static final int HEADER_BYTES = 52;
+record BackupHeader(long bodyBytes, int bodyChecksum) {
+  static final int HEADER_BYTES = 24;
 
   private static final long MAGIC = 0x4543_4241_434b_5550L;
   private static final int FORMAT_VERSION = 1;
   private static final int VERSION_OFFSET = 8;
   private static final int LENGTH_OFFSET = 12;
-  private static final int HASH_OFFSET = 20;
+  private static final int CHECKSUM_OFFSET = 20;
 
   /** {@code bytes} are the first {@link #HEADER_BYTES} of a file, or all of a shorter one. */
   static boolean hasMagic(byte[] bytes) {
@@ -47,9 +45,7 @@ record BackupHeader(long bodyBytes, HashCode bodyHash) {
           "the backup %s has format version %d, but this release reads version %d; restore it with the release that wrote it"
               .formatted(file, buffer.getInt(VERSION_OFFSET), FORMAT_VERSION));
     }
-    return new BackupHeader(
-        buffer.getLong(LENGTH_OFFSET),
-        HashCode.fromBytes(Arrays.copyOfRange(bytes, HASH_OFFSET, HEADER_BYTES)));
+    return new BackupHeader(buffer.getLong(LENGTH_OFFSET), buffer.getInt(CHECKSUM_OFFSET));
   }
 
   ByteBuffer toBytes() {
@@ -57,7 +53,7 @@ record BackupHeader(long bodyBytes, HashCode bodyHash) {
         .putLong(MAGIC)
         .putInt(FORMAT_VERSION)
         .putLong(bodyBytes)
-        .put(bodyHash.asBytes())
+        .putInt(bodyChecksum)
         .flip();
   }
 }

@@ -63,7 +63,7 @@ class BackupFileTest {
           changed,
           index < 8
               ? "lacks the header"
-              : index < 12 ? "format version" : index < 20 ? "its header states" : "SHA-256");
+              : index < 12 ? "format version" : index < 20 ? "its header states" : "checksum");
     }
   }
 
