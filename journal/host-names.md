@@ -22,4 +22,9 @@ differently than in the rest of the application. `ChangedAddressTest` shows that
 
 **Cost.** The Java client no longer connects through the proxy of `https.proxyHost`, which gRPC's resolver detected. The Python client never did.
 
-**Open.** `cluster status`, `start` and `resize` query the HTTP ports with `HttpURLConnection`, which dials the first address only.
+## The launcher's queries
+
+`cluster status`, `start` and `resize` query the HTTP ports with `HttpURLConnection`, which dials the first address only, and `stop` probed only that one. It could therefore report
+a running node as stopped. The launcher now probes each address of a name that has several, and queries the first that accepts (`HostAddresses`, `SecondAddressTest`).
+Without TLS, the URL has that address. With TLS it keeps the name, so that the JDK verifies it, and a socket factory dials the address.
+An HTTP library that does this by itself would be a new dependency on every node's class path, for one loop.

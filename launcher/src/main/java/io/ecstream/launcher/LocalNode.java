@@ -10,9 +10,6 @@ import io.ecstream.server.node.NodeMain;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.ConnectException;
-import java.net.InetSocketAddress;
-import java.net.Proxy;
-import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -138,10 +135,7 @@ record LocalNode(ClusterDirectory directory, NodeConfig config, MonitoringClient
   }
 
   private void probeAddress() throws IOException {
-    HostPort address = HostPort.parse(config.address());
-    try (Socket socket = new Socket(Proxy.NO_PROXY)) {
-      socket.connect(new InetSocketAddress(address.host(), address.port()), CONNECT_TIMEOUT_MS);
-    }
+    HostAddresses.findListener(HostPort.parse(config.address()), CONNECT_TIMEOUT_MS);
   }
 
   private boolean hasBeenRemoved() {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.ConfigException;
+import io.ecstream.config.HostPort;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.TargetHeader;
 import io.ecstream.config.certificates.Identity;
@@ -15,6 +16,7 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -50,10 +52,21 @@ public final class MonitoringClient {
       throw new IOException("node " + node.id() + " has no http_address");
     }
     Path tlsDirectory = config.tlsDirectory();
-    URI uri = URI.create(formatUrl(config, node, path));
+    HostPort address = HostPort.parse(node.httpAddress());
+    InetSocketAddress endpoint = HostAddresses.selectAddress(address, TIMEOUT_MS);
+    // With TLS the URL keeps the host name, which the certificate must have.
+    URI uri =
+        URI.create(
+            tlsDirectory == null
+                ? "http://"
+                    + new HostPort(endpoint.getAddress().getHostAddress(), address.port())
+                    + path
+                : formatUrl(config, node, path));
     HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
     if (tlsDirectory != null) {
-      ((HttpsURLConnection) connection).setSSLSocketFactory(getTlsSocketFactory(tlsDirectory));
+      ((HttpsURLConnection) connection)
+          .setSSLSocketFactory(
+              new FixedAddressSocketFactory(getTlsSocketFactory(tlsDirectory), endpoint));
     }
     connection.setConnectTimeout(TIMEOUT_MS);
     connection.setReadTimeout(TIMEOUT_MS);
