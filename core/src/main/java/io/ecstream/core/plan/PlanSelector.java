@@ -52,10 +52,10 @@ public final class PlanSelector {
     needsHops = sourceCount > 2;
   }
 
-  /** Notes the arrival of an update whose labelled rows have {@code labelledBytes} when packed. */
-  public void recordUpdate(long labelledBytes, long nowNanos) {
+  /** Notes the arrival of updates whose labelled rows have {@code labelledBytes} when packed. */
+  public void recordUpdates(int updateCount, long labelledBytes, long nowNanos) {
     decayRates(nowNanos);
-    updatesPerNano += 1 / RATE_WINDOW_NANOS;
+    updatesPerNano += updateCount / RATE_WINDOW_NANOS;
     labelledBytesPerNano += (double) labelledBytes / RATE_WINDOW_NANOS;
   }
 

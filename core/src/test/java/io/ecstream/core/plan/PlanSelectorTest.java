@@ -61,7 +61,7 @@ class PlanSelectorTest {
   private void recordSecond(int updateCount, int bytesPerUpdate, long roundTripMillis) {
     for (int index = 0; index < updateCount; index++) {
       nowNanos += SECOND_NANOS / updateCount;
-      selector.recordUpdate(bytesPerUpdate, nowNanos);
+      selector.recordUpdates(1, bytesPerUpdate, nowNanos);
       selector.recordRoundTrip(roundTripMillis * MILLI_NANOS, nowNanos);
     }
   }

@@ -81,13 +81,15 @@ final class Dispatcher {
 
   /** Returns whether labelled rows have waited long for the model of the preceding run. */
   boolean isUpdateChainBehind(long nowNanos) {
-    return waitingDispatches.stream()
-        .anyMatch(
-            waiting ->
-                waiting.dispatch.trainer() == Trainer.TRAINER_HOLDER
-                    && !waiting.isRequested
-                    && !waiting.isTraining
-                    && nowNanos - waiting.startNanos > CHAIN_WAIT_TIMEOUT_NANOS);
+    for (WaitingDispatch waiting : waitingDispatches) {
+      if (waiting.dispatch.trainer() == Trainer.TRAINER_HOLDER
+          && !waiting.isRequested
+          && !waiting.isTraining
+          && nowNanos - waiting.startNanos > CHAIN_WAIT_TIMEOUT_NANOS) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void reportMissingBatches(List<Long> batches, List<String> sinkIds) {

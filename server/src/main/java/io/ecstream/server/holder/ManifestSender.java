@@ -43,16 +43,17 @@ final class ManifestSender {
     }
     DispatchSinks sinks = dispatch.sinks();
     List<String> rowRecipientIds = rowsByBatch.isEmpty() ? List.of() : sinks.rowRecipientIds();
+    boolean hasFollowers = !sinks.listFollowerIds().isEmpty();
     Map<Part, NodeMessage> messages = new HashMap<>();
     // The rows go first, because the update chain is serial.
     for (String sinkId :
         Stream.concat(rowRecipientIds.stream(), sinks.decoderIds().stream()).distinct().toList()) {
       boolean hasRows = rowRecipientIds.contains(sinkId);
-      Part part =
-          new Part(
-              sinks.decoderIds().contains(sinkId),
-              hasRows,
-              hasRows && sinks.trainerIds().contains(sinkId));
+      boolean isDecoder = sinks.decoderIds().contains(sinkId);
+      // A decoder sends the versions without an assignment.
+      boolean hasAssignment =
+          hasRows && sinks.trainerIds().contains(sinkId) && (hasFollowers || !isDecoder);
+      Part part = new Part(isDecoder, hasRows, hasAssignment);
       network.send(
           sinkId,
           messages.computeIfAbsent(part, _ -> createMessage(dispatch, batches, rowsByBatch, part)));

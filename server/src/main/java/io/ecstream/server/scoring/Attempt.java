@@ -33,6 +33,8 @@ final class Attempt {
 
   boolean hasReplies;
 
+  private long deliveryNanos = Long.MIN_VALUE;
+
   private Attempt(
       String holderId, long dispatchId, List<String> processorIds, long endBatch, Plan plan) {
     this.holderId = holderId;
@@ -63,6 +65,13 @@ final class Attempt {
         manifests.getProcessorIdsList(),
         manifests.getManifestsList().getLast().getBatch() + 1,
         plan);
+  }
+
+  /** Returns false if another task of this attempt has become decodable at {@code nowNanos}. */
+  boolean tryMarkDelivery(long nowNanos) {
+    boolean isFirst = deliveryNanos != nowNanos;
+    deliveryNanos = nowNanos;
+    return isFirst;
   }
 
   boolean hasManifests() {

@@ -70,7 +70,8 @@ final class AttemptSender {
       end = start + 1;
       while (end < tasks.size()
           && tasks.get(end).entry.getBatch() == first.entry.getBatch() + end - start
-          && selectHolder(tasks.get(end), nowNanos).equals(holderId)
+          && (hasSameHolderChoice(first, tasks.get(end))
+              || selectHolder(tasks.get(end), nowNanos).equals(holderId))
           && isDispatchedUnasked(tasks.get(end), holderId) == isUnasked) {
         end++;
       }
@@ -99,6 +100,12 @@ final class AttemptSender {
     Attempt previous = task.findAttempt();
     int lastIndex = previous == null ? -1 : holderIds.indexOf(previous.holderId);
     return holderIds.get((lastIndex + 1) % holderIds.size());
+  }
+
+  /** Is true for the micro-batches of one run, whose holder is thus selected once. */
+  private static boolean hasSameHolderChoice(BatchTask first, BatchTask second) {
+    return first.findAttempt() == second.findAttempt()
+        && first.getHolderIds().equals(second.getHolderIds());
   }
 
   private static boolean isDispatchedUnasked(BatchTask task, String holderId) {

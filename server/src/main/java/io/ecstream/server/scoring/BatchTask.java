@@ -66,6 +66,7 @@ final class BatchTask {
   private @Nullable ResultBatch results;
   private @Nullable PackedRows trainingRows;
   private @Nullable TrainedModel trainedModel;
+  private @Nullable Model computedModel;
   private @Nullable Model scoringModel;
   private @Nullable Model nextModel;
 
@@ -142,6 +143,15 @@ final class BatchTask {
   /** Returns the next model, if another node has sent it and the chain has not taken it. */
   @Nullable TrainedModel findTrainedModel() {
     return trainedModel;
+  }
+
+  /** Returns the model that this sink has trained on the rows, before the chain takes it. */
+  @Nullable Model findComputedModel() {
+    return computedModel;
+  }
+
+  void setComputedModel(Model model) {
+    computedModel = model;
   }
 
   @Nullable Model findScoringModel() {

@@ -96,9 +96,12 @@ final class HedgeControl {
 
   void recordDecodable(BatchTask task, long nowNanos) {
     latency.recordDecodable(task, nowNanos);
-
-    deliveryNanosByHolder.put(task.getAttempt().holderId, nowNanos);
-    expectMissingReplies(task, nowNanos);
+    Attempt attempt = task.getAttempt();
+    // One message normally completes all micro-batches of an attempt.
+    if (attempt.tryMarkDelivery(nowNanos)) {
+      deliveryNanosByHolder.put(attempt.holderId, nowNanos);
+      expectMissingReplies(task, nowNanos);
+    }
   }
 
   void recordFinishedBatch(BatchTask task, long nowNanos) {

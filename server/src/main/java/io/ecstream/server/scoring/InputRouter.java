@@ -9,16 +9,15 @@ import io.ecstream.server.wire.Manifests;
 import io.ecstream.server.wire.PieceReplies;
 import io.ecstream.server.wire.PieceReply;
 import io.ecstream.server.wire.TrainedModels;
-import java.util.Map;
+import java.util.Collections;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the tasks of a window what the holders and processors send, and starts their decoding. */
 final class InputRouter {
   private final Environment environment;
   private final ErasureCode code;
-  private final Map<Long, BatchTask> window;
+  private final TaskWindow window;
   private final ModelSender models;
   private final ModelPublisher publisher;
   private final HedgeControl hedgeControl;
@@ -26,14 +25,10 @@ final class InputRouter {
   private final ResultDecoder decoder;
   private final EarlyInputs earlyInputs;
 
-  /** The first micro-batch beyond the window. */
-  private final LongSupplier endBatch;
-
   InputRouter(
       Environment environment,
       ErasureCode code,
-      Map<Long, BatchTask> window,
-      LongSupplier endBatch,
+      TaskWindow window,
       ModelSender models,
       ModelPublisher publisher,
       HedgeControl hedgeControl,
@@ -42,7 +37,6 @@ final class InputRouter {
     this.environment = environment;
     this.code = code;
     this.window = window;
-    this.endBatch = endBatch;
     this.models = models;
     this.publisher = publisher;
     this.hedgeControl = hedgeControl;
@@ -57,8 +51,8 @@ final class InputRouter {
   }
 
   void handleManifests(String holderId, Manifests manifests) {
-    if (manifests.getMissingBatchesList().stream()
-        .anyMatch(batch -> batch >= endBatch.getAsLong() || window.containsKey(batch))) {
+    if (manifests.getMissingBatchesCount() > 0
+        && Collections.max(manifests.getMissingBatchesList()) >= window.getFirstBatch()) {
       hedgeControl.penalizeHolder(holderId, environment.getNanoTime());
     }
     Attempt attempt =
@@ -81,15 +75,16 @@ final class InputRouter {
   }
 
   private void addManifest(BatchTask task, Manifest manifest, @Nullable Attempt attempt) {
+    long nowNanos = environment.getNanoTime();
     if (attempt != null) {
-      hedgeControl.recordManifest(task, attempt.holderId, environment.getNanoTime());
-      task.joinAttempt(attempt, environment.getNanoTime());
+      hedgeControl.recordManifest(task, attempt.holderId, nowNanos);
+      task.joinAttempt(attempt, nowNanos);
       if (attempt.tasks.size() == 1) {
-        models.addAttempt(attempt, environment.getNanoTime());
+        models.addAttempt(attempt, nowNanos);
       }
     }
     task.addManifest(manifest);
-    queueIfDecodable(task);
+    queueIfDecodable(task, nowNanos);
   }
 
   void handleTrainedModels(TrainedModels trained) {
@@ -108,35 +103,44 @@ final class InputRouter {
         || replies.getPieceIndex() >= code.getPieceCount()) {
       return false;
     }
-    boolean[] hasNewReply = {false};
+    boolean hasNewReply = false;
+    long nowNanos = environment.getNanoTime();
     for (PieceReply reply : replies.getRepliesList()) {
-      deliverInput(
-          reply.getBatch(),
-          reply.getProducts().size() + reply.getGradient().size(),
-          task -> {
-            Attempt attempt = task.findAttempt();
-            if (task.replies.addReply(replies.getPieceIndex(), reply) && attempt != null) {
-              attempt.hasReplies |= attempt.dispatchId == replies.getDispatchId();
-              queueIfDecodable(task);
-              hasNewReply[0] = true;
-            }
-          });
+      BatchTask task = window.findTask(reply.getBatch());
+      if (task != null) {
+        hasNewReply |= addReply(task, replies, reply, nowNanos);
+      } else {
+        deliverInput(
+            reply.getBatch(),
+            reply.getProducts().size() + reply.getGradient().size(),
+            laterTask -> addReply(laterTask, replies, reply, environment.getNanoTime()));
+      }
     }
-    return hasNewReply[0];
+    return hasNewReply;
+  }
+
+  /** Returns whether {@code reply} is new, and answers an attempt. */
+  private boolean addReply(BatchTask task, PieceReplies replies, PieceReply reply, long nowNanos) {
+    Attempt attempt = task.findAttempt();
+    if (!task.replies.addReply(replies.getPieceIndex(), reply) || attempt == null) {
+      return false;
+    }
+    attempt.hasReplies |= attempt.dispatchId == replies.getDispatchId();
+    queueIfDecodable(task, nowNanos);
+    return true;
   }
 
   private void deliverInput(long batch, int byteCount, Consumer<BatchTask> handler) {
-    BatchTask task = window.get(batch);
+    BatchTask task = window.findTask(batch);
     if (task != null) {
       handler.accept(task);
-    } else if (batch >= endBatch.getAsLong()) {
+    } else if (batch >= window.getEndBatch()) {
       earlyInputs.addInput(batch, byteCount, handler);
     }
   }
 
-  private void queueIfDecodable(BatchTask task) {
+  private void queueIfDecodable(BatchTask task, long nowNanos) {
     if (task.isDecodable(code.getDataPieceCount())) {
-      long nowNanos = environment.getNanoTime();
       if (task.getAttemptCount() == 1 && task.isModelSent()) {
         planSelector.recordRoundTrip(task.getWaitNanos(nowNanos), nowNanos);
       }

@@ -26,6 +26,11 @@ final class ReplySet {
     return replies[pieceIndex];
   }
 
+  /** Returns the reply of each piece, or null, in an array that later replies do not change. */
+  @Nullable PieceReply[] copyReplies() {
+    return replies.clone();
+  }
+
   /** Returns false if that piece has already been answered. */
   boolean addReply(int pieceIndex, PieceReply reply) {
     if (replies[pieceIndex] != null) {

@@ -16,22 +16,23 @@ import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.PieceReply;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the replies of micro-batches into results, on worker threads. */
 final class ResultDecoder {
-  private static final int BATCHES_PER_WORKER_TASK = 8;
+  /** Most runs take one task, of up to 1 ms. A longer one is divided between the workers. */
+  private static final int BATCHES_PER_WORKER_TASK = 32;
 
   /** What a worker needs of a task, which itself belongs to the role thread. */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   private record Input(
       OrderedBatch entry,
       PackedEvents events,
       Learner learner,
       Model model,
-      List<@Nullable ByteBuffer> products) {}
+      @Nullable PieceReply[] replies) {}
 
   private final Environment environment;
   private final ErasureCode code;
@@ -55,10 +56,12 @@ final class ResultDecoder {
 
   /** A task waits for its scoring model, since its replies can precede this sink's update chain. */
   void startWorkers() {
-    List<BatchTask> readyTasks =
-        queuedTasks.stream()
-            .filter(task -> task.findScoringModel() != null && !task.isDiscarded())
-            .toList();
+    if (queuedTasks.isEmpty()) {
+      return;
+    }
+    List<BatchTask> readyTasks = new ArrayList<>();
+    queuedTasks.removeIf(
+        task -> task.isDiscarded() || (task.findScoringModel() != null && readyTasks.add(task)));
     for (List<BatchTask> tasks : Lists.partition(readyTasks, BATCHES_PER_WORKER_TASK)) {
       List<Input> inputs = tasks.stream().map(this::collectInput).toList();
       environment.compute(
@@ -69,24 +72,29 @@ final class ResultDecoder {
             }
           });
     }
-    queuedTasks.removeIf(task -> task.findScoringModel() != null || task.isDiscarded());
   }
 
   private Input collectInput(BatchTask task) {
-    List<@Nullable ByteBuffer> products = new ArrayList<>();
-    for (int index = 0; index < code.getPieceCount(); index++) {
-      PieceReply reply = task.replies.findReply(index);
-      products.add(reply == null ? null : ByteStrings.viewArray(reply.getProducts()));
-    }
-    metrics
-        .decodedErasures()
-        .increment(Collections.frequency(products.subList(0, code.getDataPieceCount()), null));
     return new Input(
         task.entry,
         Objects.requireNonNull(task.findEvents()),
         jobs.getLearner(task.entry.getJobEpoch()),
         Objects.requireNonNull(task.findScoringModel()),
-        products);
+        task.replies.copyReplies());
+  }
+
+  /** Returns the products of each piece, or null if it has not replied. */
+  private @Nullable ByteBuffer[] viewProducts(Input input) {
+    @Nullable ByteBuffer[] products = new ByteBuffer[code.getPieceCount()];
+    for (int index = 0; index < products.length; index++) {
+      PieceReply reply = input.replies()[index];
+      if (reply != null) {
+        products[index] = ByteStrings.viewArray(reply.getProducts());
+      } else if (index < code.getDataPieceCount()) {
+        metrics.decodedErasures().increment();
+      }
+    }
+    return products;
   }
 
   private ResultBatch decodeResults(Input input) {
@@ -94,7 +102,7 @@ final class ResultDecoder {
     double[] coefficients = input.model().getCoefficients();
     double[] margins =
         code.decodeMargins(
-            input.products().toArray(new ByteBuffer[0]),
+            viewProducts(input),
             input.entry().getEventCount(),
             coefficients[coefficients.length - 1],
             HashedRows.sumHashedWeights(input.events(), learner, input.model()));

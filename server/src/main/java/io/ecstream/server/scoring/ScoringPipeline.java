@@ -23,7 +23,6 @@ import io.ecstream.server.wire.ResultShipment;
 import io.ecstream.server.wire.SinkProgress;
 import io.ecstream.server.wire.SurveyAnswer;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -57,7 +56,7 @@ public final class ScoringPipeline {
   private final UpdateChain chain;
   private final ResultDecoder decoder;
 
-  private final LinkedHashMap<Long, BatchTask> window = new LinkedHashMap<>();
+  private final TaskWindow window;
   private final List<BatchTask> undispatchedTasks = new ArrayList<>();
 
   private final StageTimers stages;
@@ -67,8 +66,6 @@ public final class ScoringPipeline {
 
   private CheckpointTracker checkpoints;
   private WindowLimits limits;
-  private long nextBatch;
-  private long windowBytes;
   private long holderAdditionCount;
 
   /** {@code isResultMissing} accepts the retained offsets that the owner has not stored. */
@@ -82,6 +79,7 @@ public final class ScoringPipeline {
       Checkpoint start) {
     this.isResultMissing = isResultMissing;
     this.pairs = pairs;
+    window = new TaskWindow(start.getNextBatch());
     foreignUpdates = new ForeignUpdateFetcher(environment.getNetwork(), peers, pairs);
     this.environment = environment;
     this.jobs = jobs;
@@ -105,20 +103,15 @@ public final class ScoringPipeline {
     hedgeControl = new HedgeControl(config, peers, sender, metrics, environment.getNanoTime());
     inputs =
         new InputRouter(
-            environment,
-            code,
-            window,
-            () -> nextBatch,
-            models,
-            publisher,
-            hedgeControl,
-            planSelector,
-            decoder);
+            environment, code, window, models, publisher, hedgeControl, planSelector, decoder);
     chain =
         new UpdateChain(
-            jobs::getLearner, ModelCodec.readModel(start, learner), dataPieceCount, metrics);
+            environment,
+            jobs::getLearner,
+            ModelCodec.readModel(start, learner),
+            dataPieceCount,
+            metrics);
 
-    nextBatch = start.getNextBatch();
     stages = new StageTimers(environment.getMeterRegistry());
     replaceConfig(config);
   }
@@ -139,20 +132,17 @@ public final class ScoringPipeline {
 
   /** Returns whether {@code order} extends beyond the window. */
   public boolean isWindowFull(BatchOrder order) {
-    return order.getNextBatch() > nextBatch || window.size() > getBatchLimit();
+    return order.getNextBatch() > window.getEndBatch()
+        || window.getTasks().size() > getBatchLimit();
   }
 
   /** Continues from a later {@code checkpoint}, with the input that has arrived beyond it. */
   public void skipToCheckpoint(Checkpoint checkpoint, long nowNanos) {
     long batch = checkpoint.getNextBatch();
-    chain.skipToBatch(batch, ModelCodec.readModel(checkpoint, jobs.getLearner(0)), nextBatch);
-    while (!window.isEmpty() && window.firstEntry().getKey() < batch) {
-      BatchTask task = window.pollFirstEntry().getValue();
-      windowBytes -= task.memoryBytes;
-      task.discard();
-    }
-    nextBatch = Math.max(nextBatch, batch);
-    commitNanosByEndBatch.headMap(nextBatch, true).clear();
+    chain.skipToBatch(
+        batch, ModelCodec.readModel(checkpoint, jobs.getLearner(0)), window.getEndBatch());
+    window.removeTasksBefore(batch).forEach(BatchTask::discard);
+    commitNanosByEndBatch.headMap(window.getEndBatch(), true).clear();
     checkpoints = new CheckpointTracker(environment, checkpoint);
     hedgeControl.recordSkip(nowNanos);
   }
@@ -160,11 +150,11 @@ public final class ScoringPipeline {
   /** Adds the last model that the chain has computed in each run of the window, oldest first. */
   public void describeModels(SurveyAnswer.Builder answer) {
     long byteCount = 0;
-    for (BatchTask task : window.values()) {
+    for (BatchTask task : window.getTasks()) {
       if (!task.hasNextModel() || byteCount > MAX_SURVEY_MODEL_BYTES) {
         return;
       }
-      BatchTask next = window.get(task.entry.getBatch() + 1);
+      BatchTask next = window.findTask(task.entry.getBatch() + 1);
       if (next == null
           || !next.hasNextModel()
           || !next.entry.getRecord().getId().equals(task.entry.getRecord().getId())) {
@@ -201,11 +191,11 @@ public final class ScoringPipeline {
   public Optional<ResultShipment> poll(
       BatchOrder order, long stopBatch, boolean hasCapacity, boolean mayRequest, long nowNanos) {
     updateHolders(order);
-    if (nextBatch < order.getNextBatch()) {
+    if (window.getEndBatch() < order.getNextBatch()) {
       commitNanosByEndBatch.putIfAbsent(order.getNextBatch(), nowNanos);
-    }
-    if (hasCapacity) {
-      createTasks(order, nowNanos);
+      if (hasCapacity) {
+        createTasks(order, nowNanos);
+      }
     }
     chain.advanceChain();
     publisher.poll();
@@ -214,9 +204,8 @@ public final class ScoringPipeline {
     undispatchedTasks.removeIf(task -> task.findAttempt() != null || task.isDiscarded());
     if (mayRequest) {
       startAttempts(nowNanos);
-      hedgeControl.checkTasks(window.sequencedValues(), nowNanos);
-      foreignUpdates.checkTasks(
-          window.sequencedValues(), hedgeControl.computeDelayNanos(), nowNanos);
+      hedgeControl.checkTasks(window.getTasks(), nowNanos);
+      foreignUpdates.checkTasks(window.getTasks(), hedgeControl.computeDelayNanos(), nowNanos);
     }
     models.poll(environment.getNanoTime());
     return finished;
@@ -225,41 +214,45 @@ public final class ScoringPipeline {
   private void updateHolders(BatchOrder order) {
     if (holderAdditionCount != order.getHolderAdditionCount()) {
       holderAdditionCount = order.getHolderAdditionCount();
-      window.forEach(
-          (batch, task) -> task.setHolderIds(order.getBatch(batch).getRecord().getHolderIdsList()));
+      for (BatchTask task : window.getTasks()) {
+        task.setHolderIds(order.getBatch(task.entry.getBatch()).getRecord().getHolderIdsList());
+      }
     }
   }
 
   private void createTasks(BatchOrder order, long nowNanos) {
-
-    while (nextBatch < order.getNextBatch()
-        && window.size() < getMaxWindowBatches()
-        && windowBytes < limits.maxBytes()) {
-      OrderedBatch entry = order.getBatch(nextBatch);
-
+    long endBatch = Math.min(order.getNextBatch(), window.getFirstBatch() + getMaxWindowBatches());
+    int pairNumber = pairs.getNumber();
+    int ownCount = 0;
+    int updateCount = 0;
+    long labelledBytes = 0;
+    while (window.getEndBatch() < endBatch && window.getByteCount() < limits.maxBytes()) {
+      OrderedBatch entry = order.getBatch(window.getEndBatch());
       BatchTask task =
           new BatchTask(
               entry,
-              entry.hasRecord() && (entry.getSinkPair() != pairs.getNumber() || entry.hasSkip()),
-              memory.computeWindowBytes(entry, pairs.getNumber()),
+              entry.hasRecord() && (entry.getSinkPair() != pairNumber || entry.hasSkip()),
+              memory.computeWindowBytes(entry, pairNumber),
               code,
-              commitNanosByEndBatch.firstEntry().getValue());
-      window.put(nextBatch++, task);
-      commitNanosByEndBatch.remove(nextBatch);
-      windowBytes += task.memoryBytes;
+              commitNanosByEndBatch.higherEntry(entry.getBatch()).getValue());
+      window.addTask(task);
       chain.submitTask(task);
-
       if (entry.getLabelledCount() > 0) {
-        long payloadBytes = BatchOrder.estimatePayloadBytes(entry);
-        planSelector.recordUpdate(
-            payloadBytes * entry.getLabelledCount() / entry.getEventCount(), nowNanos);
+        updateCount++;
+        labelledBytes +=
+            BatchOrder.estimatePayloadBytes(entry)
+                * entry.getLabelledCount()
+                / entry.getEventCount();
       }
       if (task.getStage() == BatchTask.Stage.UNDISPATCHED) {
         undispatchedTasks.add(task);
-        metrics.dispatchedBatches().increment();
+        ownCount++;
       }
       inputs.applyEarlyInputs(task);
     }
+    commitNanosByEndBatch.headMap(window.getEndBatch(), true).clear();
+    planSelector.recordUpdates(updateCount, labelledBytes, nowNanos);
+    metrics.dispatchedBatches().increment(ownCount);
   }
 
   private Plan selectPlan(long nowNanos) {
@@ -281,7 +274,10 @@ public final class ScoringPipeline {
 
   /** A task beyond the reported window is not expected yet, but takes what arrives for it. */
   private void startAttempts(long nowNanos) {
-    long endBatch = nextBatch - window.size() + getBatchLimit();
+    if (undispatchedTasks.isEmpty()) {
+      return;
+    }
+    long endBatch = window.getFirstBatch() + getBatchLimit();
     List<BatchTask> tasks =
         undispatchedTasks.stream().takeWhile(task -> task.entry.getBatch() < endBatch).toList();
     if (!tasks.isEmpty()) {
@@ -306,28 +302,32 @@ public final class ScoringPipeline {
 
   private Optional<ResultShipment> takeFinishedResults(
       BatchOrder order, long stopBatch, long nowNanos) {
+    List<BatchTask> tasks = window.getTasks();
+    int finishedCount = 0;
+    while (finishedCount < tasks.size()
+        && window.getFirstBatch() + finishedCount < stopBatch
+        && canReturnTask(tasks.get(finishedCount))) {
+      finishedCount++;
+    }
+    if (finishedCount == 0) {
+      return Optional.empty();
+    }
     ResultShipment.Builder shipment = ResultShipment.newBuilder();
-    BatchTask lastTask = null;
-    while (!window.isEmpty()
-        && window.firstEntry().getKey() < stopBatch
-        && canReturnTask(window.firstEntry().getValue())) {
-      lastTask = window.pollFirstEntry().getValue();
-      windowBytes -= lastTask.memoryBytes;
-      checkpoints.recordFinishedTask(lastTask);
-      hedgeControl.recordFinishedBatch(lastTask, nowNanos);
-      ResultBatch results = lastTask.findResults();
+    for (BatchTask task : window.removeTasksBefore(window.getFirstBatch() + finishedCount)) {
+      checkpoints.recordFinishedTask(task);
+      hedgeControl.recordFinishedBatch(task, nowNanos);
+      ResultBatch results = task.findResults();
       if (results != null) {
         shipment.addBatches(results);
-        lastTask.times.recordStageTimes(stages, nowNanos);
-      } else if (lastTask.isForeign && !keepsOwnResults(lastTask.entry)) {
+        if (task.entry.getBatch() + 1 == task.getAttempt().endBatch) {
+          task.times.recordStageTimes(stages, nowNanos);
+        }
+      } else if (task.isForeign && !keepsOwnResults(task.entry)) {
         shipment
             .addBatchesBuilder()
-            .setFirstOffset(lastTask.entry.getFirstOffset())
-            .setOmittedCount(lastTask.entry.getEventCount());
+            .setFirstOffset(task.entry.getFirstOffset())
+            .setOmittedCount(task.entry.getEventCount());
       }
-    }
-    if (lastTask == null) {
-      return Optional.empty();
     }
     Checkpoint checkpoint = checkpoints.createCheckpoint(order.getCheckpoint());
     return Optional.of(shipment.setCheckpoint(checkpoint).build());

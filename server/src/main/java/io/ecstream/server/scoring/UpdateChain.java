@@ -8,6 +8,7 @@ import io.ecstream.protocol.CoefficientArrays;
 import io.ecstream.protocol.v1.ChangeKind;
 import io.ecstream.server.payload.HashedRows;
 import io.ecstream.server.payload.Rows;
+import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.wire.EntrySkip;
 import io.ecstream.server.wire.PackedRows;
 import io.ecstream.server.wire.PieceReply;
@@ -16,14 +17,25 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The only serial part of the computation: gives each task its model version, in order. A version
  * is immutable, so a task's predictions delay nothing once it has one.
+ *
+ * <p>Training on many labelled rows runs on the thread for updates, so that the role thread keeps
+ * handling messages.
  */
 final class UpdateChain {
+  /** Fewer rows take less time than the two thread wake-ups of a worker task. */
+  private static final int MIN_WORKER_ROWS = 512;
+
+  /** About 2 ms of training, after which the first of those versions are sent. */
+  private static final int MAX_WORKER_ROWS = 32_768;
+
+  private final Environment environment;
   private final LongFunction<Learner> learnersByEpoch;
   private final int dataPieceCount;
   private final ScoringMetrics metrics;
@@ -33,12 +45,15 @@ final class UpdateChain {
 
   private Model model;
   private int pendingUpdateCount;
+  private boolean isTraining;
 
   UpdateChain(
+      Environment environment,
       LongFunction<Learner> learnersByEpoch,
       Model model,
       int dataPieceCount,
       ScoringMetrics metrics) {
+    this.environment = environment;
     this.learnersByEpoch = learnersByEpoch;
     this.model = model;
     this.dataPieceCount = dataPieceCount;
@@ -113,12 +128,11 @@ final class UpdateChain {
           .increment();
       return model.applyUpdate(trainedModel.bytes().asReadOnlyByteBuffer());
     }
-    PackedRows rows = task.findTrainingRows();
-    if (rows != null) {
-      metrics.lookaheadUpdates().increment();
-      metrics.trainedEvents().increment(rows.getRowCount());
-      return HashedRows.updateModel(
-          Rows.unpackRows(rows, learner.getFeatureCount()), learner, model);
+    if (task.findTrainingRows() != null) {
+      if (task.findComputedModel() == null && !isTraining) {
+        startTraining(learner);
+      }
+      return task.findComputedModel();
     }
     Gradient gradient = sumPartialGradients(task);
     if (gradient == null) {
@@ -126,6 +140,58 @@ final class UpdateChain {
     }
     metrics.codedUpdates().increment();
     return learner.applyGradient(model, gradient);
+  }
+
+  /**
+   * Trains on the rows of the leading tasks. Each result depends only on the order, so it stays
+   * valid if the chain skips some of these tasks meanwhile.
+   */
+  private void startTraining(Learner learner) {
+    List<BatchTask> updates = new ArrayList<>();
+    List<PackedRows> rowsByUpdate = new ArrayList<>();
+    int rowCount = 0;
+    for (BatchTask task : tasks) {
+      PackedRows rows = task.findTrainingRows();
+      if (rowCount >= MAX_WORKER_ROWS
+          || task.entry.hasSkip()
+          || (rows == null && task.isUpdate())) {
+        break;
+      }
+      if (rows != null) {
+        updates.add(task);
+        rowsByUpdate.add(rows);
+        rowCount += rows.getRowCount();
+      }
+    }
+    metrics.lookaheadUpdates().increment(updates.size());
+    metrics.trainedEvents().increment(rowCount);
+    Model startModel = model;
+    Consumer<List<Model>> completion =
+        models -> {
+          isTraining = false;
+          for (int index = 0; index < models.size(); index++) {
+            updates.get(index).setComputedModel(models.get(index));
+          }
+        };
+    if (rowCount < MIN_WORKER_ROWS) {
+      completion.accept(trainModels(learner, startModel, rowsByUpdate));
+    } else {
+      isTraining = true;
+      environment.computeUpdates(() -> trainModels(learner, startModel, rowsByUpdate), completion);
+    }
+  }
+
+  /** Returns the model after each update. */
+  private static List<Model> trainModels(
+      Learner learner, Model startModel, List<PackedRows> rowsByUpdate) {
+    List<Model> models = new ArrayList<>(rowsByUpdate.size());
+    Model current = startModel;
+    for (PackedRows rows : rowsByUpdate) {
+      Rows unpacked = Rows.unpackRows(rows, learner.getFeatureCount());
+      current = HashedRows.updateModel(unpacked, learner, current);
+      models.add(current);
+    }
+    return models;
   }
 
   /**

@@ -1,0 +1,64 @@
+# One training pair
+
+## Problem
+
+Under `lookahead`, every sink received every labelled row and computed every update. With 8 sinks and all events labelled, a source sent 600 bytes of rows per `freight`
+event beside 135 of pieces, and the cluster did the same arithmetic eight times. `handoff` avoids both, but needs the whole model at every holder, which rules out large models,
+and it cannot start before the commit.
+
+## Decisions
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| How does a sink know that it trains? | A role in the metadata; or the holder's message | The message (`TrainingAssignment`). A sink trains on any rows that it gets and accepts any sink's models, so a change of the pair needs no agreement and no handover |
+| Which pair? | | The active pair with the lowest number, those in two zones first. A holder passes over one that is silent, has finished the run, or is more than its window behind the decoding pair |
+| Why not "whose window contains the run"? | | In an overload the pairs' windows end at slightly different micro-batches. The training would alternate between them, with a hop per run |
+| Why pass over a pair that has finished the run? | | After its outage, a pair dispatches runs that the others have passed by fetching the rows. It would otherwise have to hedge each of them |
+| Who sends the versions to the holder? | The decoding pair, once it has the models; or the training pair | Both. The direct way saves a hop and a wait for the decoding pair, and the other covers runs without labels and a lost message |
+| Who repairs a missing model? | A new request to the training pair; or the existing hedge | The hedge, whose rows also go to the decoding pair. Other pairs fetch rows as before, so no result depends on the training pair |
+| Where does the chain run? | | From 512 labelled rows on, on the thread for updates. At 5 million labelled events/s it would take a third of the role thread. The 150 rows of a run at label share 0.02 take about 50 µs, less than two wake-ups |
+
+## Bytes and work
+
+Calculated for `freight` with 8 sinks and all events labelled. A row has 75 bytes, and a model under 1 per event.
+
+| Per event | Rows to all sinks | One training pair | `handoff` |
+| --- | --- | --- | --- |
+| Bytes that the sources send for training | 600 | 150 | 11 |
+| Bytes that a training sink receives, with its quarter of the replies and manifests | 86 | 86 | |
+| Bytes that another sink receives | 86 | 13 | 13 |
+| Nodes that compute the gradient | 8 | 2 | 2 |
+
+At label share 0.02 the rows are about as small as the models, and a run needs up to 12 more small messages with 8 sinks. That is the price of one design for all shares and model sizes.
+
+## Latency in the simulation
+
+`NoisyClusterTest`, two seeds of 3 s, as median / p99.9 in ms. It counts hops and stalls, and neither bytes nor CPU time, so it can show only the cost of the change: none beyond the
+noise between seeds. The additional hop to the decoding pair overlaps the processors' work.
+
+| Sources, sinks | Label share | Plan | Quiet | Half of the sources stalled | All nodes stalled |
+| --- | --- | --- | --- | --- | --- |
+| 8, 4 | 0.02 | Rows to all sinks | 27 / 43 | 32 / 84 | 40 / 104 |
+| | | Training pair | 26 / 43 | 32 / 87 | 41 / 116 |
+| 8, 4 | 1.0 | Rows to all sinks | 26 / 43 | 32 / 97 | 41 / 119 |
+| | | Training pair | 26 / 43 | 31 / 88 | 40 / 120 |
+| | | `handoff` | 26 / 43 | 32 / 82 | 39 / 112 |
+| 16, 8 | 0.02 | Rows to all sinks | 27 / 44 | 33 / 88 | 48 / 118 |
+| | | Training pair | 27 / 43 | 33 / 88 | 48 / 123 |
+| 16, 8 | 1.0 | Rows to all sinks | 27 / 43 | 34 / 97 | 47 / 131 |
+| | | Training pair | 27 / 44 | 34 / 94 | 47 / 125 |
+| | | `handoff` | 28 / 46 | 33 / 87 | 43 / 115 |
+| 2, 2 | 0.02 | Training pair | 15 / 23 | 20 / 66 | 27 / 89 |
+| | | `handoff` | 15 / 23 | 19 / 64 | 26 / 83 |
+
+## Faults
+
+`TrainingPairTest` has three pairs. A paused training sink causes no gap of 50 ms. Without a whole pair, the others keep scoring, and the first pair trains again after its return.
+If both training sinks are cut off from all other sinks but still reach the holders, every run of the other pairs is hedged within the budget, and results were 336 ms late. Before, that partition cost nothing.
+
+## Not built
+
+- **Deleting `handoff`.** With one pair, the training pair is the old `lookahead`, so its loss on weak links stands: a p99.9 of 611 ms against 83 ([handoff.md](handoff.md)).
+- **A pair that only trains.** With four pairs, its input would fall from 86 to 75 bytes per event, and the decoding capacity by a quarter; with two pairs, by half. It also needs a new rule in the log.
+- **Unpacking ahead of the chain.** The chain took 85 ns per event on unpacked rows and takes 67 on packed ones ([unpacking.md](unpacking.md)), since 320 bytes from another core cost more than unpacking 75.
+  Its 15 million events/s would need 1.1 GB/s into one sink.
