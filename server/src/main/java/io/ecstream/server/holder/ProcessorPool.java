@@ -183,27 +183,15 @@ final class ProcessorPool {
     }
     boolean isWithinZone =
         !zoneNodeIds.isEmpty() && zoneLoad.getGroupCount(nowNanos) <= preferredCount;
-    int groupIndex =
-        selectGroupIndex(
-            (isWithinZone ? zoneLoad : clusterLoad).getGroupCount(nowNanos), choice, nowNanos);
-    Group group = groups.get(groupIndex);
+    double activeCount = (isWithinZone ? zoneLoad : clusterLoad).getGroupCount(nowNanos);
+    Group group = groups.get(selectGroupIndex(activeCount, choice, nowNanos));
     int groupSize = group.memberIds.size();
     List<String> selected = new ArrayList<>(groupSize);
     List<String> suspected = new ArrayList<>();
     for (String memberId : group.rotateMembers()) {
       (choice.isAvailable().test(memberId) ? selected : suspected).add(memberId);
     }
-    for (int step = 0; step < groups.size() && selected.size() < groupSize; step++) {
-      int spareIndex = computeGroupIndex(groupIndex, step);
-      if (spareIndex == groupIndex) {
-        continue;
-      }
-      for (String spareId : groups.get(spareIndex).rotateMembers()) {
-        if (selected.size() < groupSize && choice.isAvailable().test(spareId)) {
-          selected.add(spareId);
-        }
-      }
-    }
+    addSpares(selected, group, activeCount, choice);
     // The other sources are assumed to send as much.
     long busyNanos =
         Math.max(0, group.busyEndNanos - nowNanos)
@@ -214,6 +202,42 @@ final class ProcessorPool {
     // Suspected members get parity, whose loss costs no gradient and no decoding.
     selected.addAll(suspected.subList(0, groupSize - selected.size()));
     return selected;
+  }
+
+  /**
+   * Fills {@code selected} up to the size of {@code group}. The members of the other active groups
+   * take turns. An idle group gives its first members, so that only those have to compile their
+   * code (journal/spare-processors.md). The group of a failed attempt comes last.
+   */
+  private void addSpares(List<String> selected, Group group, double activeCount, Choice choice) {
+    int groupSize = group.memberIds.size();
+    int turnCount = Math.clamp((long) Math.ceil(activeCount), 1, preferredCount);
+    int firstStep = Math.floorMod(groups.indexOf(group) - advanceCount, preferredCount);
+    List<String> avoidedIds = List.of();
+    for (int step = 0; step < groups.size() && selected.size() < groupSize; step++) {
+      boolean isActive = step < turnCount;
+      Group spares =
+          groups.get(
+              computeGroupIndex(advanceCount, isActive ? (firstStep + step) % turnCount : step));
+      if (spares.equals(group)) {
+        continue;
+      }
+      if (spares.memberIds.contains(choice.avoidedId())) {
+        avoidedIds = spares.memberIds;
+      } else {
+        addAvailable(selected, isActive ? spares.rotateMembers() : spares.memberIds, choice);
+      }
+    }
+    addAvailable(selected, avoidedIds, choice);
+  }
+
+  /** Fills {@code selected} up to the size of {@code memberIds}, which is that of every group. */
+  private static void addAvailable(List<String> selected, List<String> memberIds, Choice choice) {
+    for (String memberId : memberIds) {
+      if (selected.size() < memberIds.size() && choice.isAvailable().test(memberId)) {
+        selected.add(memberId);
+      }
+    }
   }
 
   private long computeCostNanos(RunLoad run) {

@@ -28,7 +28,9 @@ public final class NodeLiveness {
   static final int SLICE_COUNT = 8;
 
   private static final class Peer {
-    long lastMessageNanos;
+    /** The time from which the node's silence counts, which can be in the future. */
+    long silenceStartNanos;
+
     boolean hasSentMessage;
   }
 
@@ -48,15 +50,20 @@ public final class NodeLiveness {
     peers.clear();
     for (NodeConfig node : nodes) {
       Peer addedPeer = new Peer();
-      addedPeer.lastMessageNanos = nowNanos;
+      addedPeer.silenceStartNanos = nowNanos;
       peers.put(node.id(), previousPeers.getOrDefault(node.id(), addedPeer));
     }
   }
 
   public void recordMessage(String senderId, long nowNanos) {
+    recordMessage(senderId, nowNanos, 0);
+  }
+
+  /** Delays the next ping to {@code senderId}, and its timeout, by {@code extraDelayNanos}. */
+  public void recordMessage(String senderId, long nowNanos, long extraDelayNanos) {
     Peer peer = peers.get(senderId);
     if (peer != null) {
-      peer.lastMessageNanos = nowNanos;
+      peer.silenceStartNanos = nowNanos + extraDelayNanos;
       peer.hasSentMessage = true;
     }
   }
@@ -102,6 +109,6 @@ public final class NodeLiveness {
   /** Returns whether {@code nodeId} is unknown or has sent nothing for {@code durationNanos}. */
   public boolean isInactive(String nodeId, long durationNanos, long nowNanos) {
     Peer peer = peers.get(nodeId);
-    return peer == null || nowNanos - peer.lastMessageNanos >= durationNanos;
+    return peer == null || nowNanos - peer.silenceStartNanos >= durationNanos;
   }
 }

@@ -15,9 +15,20 @@ import io.ecstream.server.wire.NodeMessage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /** What a sink knows of the state and the response time of every node. */
 final class NodeObserver {
+  /**
+   * Each processor beyond the first 40 adds this to the ping interval of the idle ones. A sink then
+   * sends them about 100 pings a second, however many there are (journal/spare-processors.md).
+   */
+  private static final long PING_DELAY_PER_PROCESSOR_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private static final int UNDELAYED_PROCESSOR_COUNT = 40;
+
   private final Environment environment;
   private final NodeLiveness liveness;
   private final ResponseTimes responseTimes;
@@ -26,6 +37,8 @@ final class NodeObserver {
 
   /** For each controller that reports being outside a quorum, the time of its first such report. */
   private final Map<String, Long> quorumLossNanosByNode = new HashMap<>();
+
+  private Set<String> processorIds = Set.of();
 
   NodeObserver(Environment environment) {
     this.environment = environment;
@@ -36,10 +49,20 @@ final class NodeObserver {
   void replaceNodes(List<NodeConfig> nodes, long nowNanos) {
     liveness.replaceNodes(nodes, nowNanos);
     responseTimes.replaceNodes(nodes);
+    processorIds =
+        nodes.stream()
+            .filter(node -> node.role() == NodeRole.PROCESSOR)
+            .map(NodeConfig::id)
+            .collect(Collectors.toSet());
   }
 
   void recordMessage(String senderId, NodeMessage message, long lastPollNanos) {
-    liveness.recordMessage(senderId, lastPollNanos);
+    boolean isIdleProcessor = message.hasPong() && processorIds.contains(senderId);
+    int delayedCount = Math.max(0, processorIds.size() - UNDELAYED_PROCESSOR_COUNT);
+    liveness.recordMessage(
+        senderId,
+        lastPollNanos,
+        isIdleProcessor ? delayedCount * PING_DELAY_PER_PROCESSOR_NANOS : 0);
     if (message.hasPong()) {
       responseTimes.recordPong(senderId, environment.getNanoTime());
     }

@@ -84,6 +84,20 @@ class ProcessorPoolTest {
   }
 
   @Test
+  void takesTheSameSparesFromAnIdleGroup() {
+    assertThat(listUsedProcessors(createRun(6000)))
+        .containsExactlyInAnyOrderElementsOf(
+            Iterables.concat(groups.get(0).subList(2, 10), groups.get(1).subList(2, 4)));
+  }
+
+  @Test
+  void takesSparesFromTheOtherActiveGroup() {
+    assertThat(listUsedProcessors(createRun(18_000)))
+        .containsExactlyInAnyOrderElementsOf(
+            Iterables.concat(groups.get(0).subList(2, 10), groups.get(1).subList(2, 10)));
+  }
+
+  @Test
   void usesOnlyTheGroupsOfItsZoneWhileTheySuffice() {
     declareZones("zone-1");
 
@@ -133,6 +147,22 @@ class ProcessorPoolTest {
     isAvailable = id -> !"zone-1".equals(getGroupZone(config.getNode(id)));
 
     assertThat(dispatchRuns(createRun(18_000), 1000, 8)).containsExactly(9, 8);
+  }
+
+  /** Returns the processors of a steady load, while the first two of every group are down. */
+  private Set<String> listUsedProcessors(RunLoad run) {
+    Set<String> usedIds = new LinkedHashSet<>();
+    ProcessorPool.Choice choice =
+        new ProcessorPool.Choice(
+            id -> groups.stream().noneMatch(group -> group.subList(0, 2).contains(id)), "");
+    for (int index = 0; index < 1000; index++) {
+      nowNanos += MILLISECONDS.toNanos(8);
+      pool.recordCommits(run, run, nowNanos);
+      List<String> selectedIds = pool.selectProcessors(run, choice, nowNanos);
+      assertThat(selectedIds).hasSize(10).doesNotHaveDuplicates();
+      usedIds.addAll(selectedIds);
+    }
+    return usedIds;
   }
 
   /** Puts group n in zone n modulo 3, and the other nodes in {@code sourceZone}. */
