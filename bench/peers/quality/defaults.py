@@ -1,4 +1,4 @@
-"""Prints the log loss of each learner, with its defaults, on the files of datasets.py."""
+"""Prints the log loss of each learner on the files of datasets.py."""
 
 import argparse
 import re
@@ -16,7 +16,7 @@ from workloads import load_workload, run_command
 GROUPS = {"tuning": TUNING_SETS, "held-out": HELD_OUT_SETS}
 HEADER = (
     "Data set | Rows | Numeric columns | Text columns | Label delay | Base rate | ecstream | River"
-    " | Vowpal Wabbit | Vowpal Wabbit, same intercept"
+    " | Vowpal Wabbit | Vowpal Wabbit, tuned"
 )
 
 
@@ -33,12 +33,19 @@ def format_row(group: str, index: int) -> str:
     model_loss, base_loss = re.findall(r"log loss +(\S+) +(\S+)", report)[0]
     labels = workload.events["label"].dropna()
     intercept = workload.job["initial_model"]["intercept"]
-    peer_predictions = [
-        predict_with_river(workload, None),
-        predict_with_vowpal_wabbit(workload, ""),
-        predict_with_vowpal_wabbit(workload, f"--constant={intercept}"),
+    text_count = sum("hashed" in feature for feature in workload.job["features"])
+    tuned_options = [
+        f"--constant={intercept} -l {rate} {crosses}"
+        for rate in (0.25, 0.5, 1)
+        for crosses in (("", "-q tt") if text_count > 1 else ("",))
     ]
-    text_count = sum("categories" in feature for feature in workload.job["features"])
+    river_loss, *vowpal_wabbit_losses = (
+        log_loss(labels, served[labels.index])
+        for served in [
+            predict_with_river(workload, None),
+            *(predict_with_vowpal_wabbit(workload, options) for options in ["", *tuned_options]),
+        ]
+    )
     cells = [
         dataset.name,
         f"{len(workload.events):,}",
@@ -47,7 +54,9 @@ def format_row(group: str, index: int) -> str:
         delay or "",
         base_loss,
         model_loss,
-        *(f"{log_loss(labels, served[labels.index]):.4f}" for served in peer_predictions),
+        f"{river_loss:.4f}",
+        f"{vowpal_wabbit_losses[0]:.4f}",
+        f"{min(vowpal_wabbit_losses):.4f}",
     ]
     return " | ".join(cells)
 

@@ -30,10 +30,11 @@ def predict_with_river(workload: Workload, optimizer: optim.base.Optimizer | Non
 def predict_with_vowpal_wabbit(workload: Workload, options: str) -> Floats:
     model = vowpalwabbit.Workspace(f"--quiet --loss_function logistic --link logistic {options}")
     predictions = []
-    for features, label in workload.iterate_steps():
-        example = "| " + " ".join(f"{index}:{value:.7g}" for index, value in features.items())
-        if label is None:
-            predictions.append(model.predict(example))
+    examples = workload.format_examples()
+    labels = workload.events["label"].to_numpy()
+    for row, is_label in zip(workload.rows, workload.is_label, strict=True):
+        if is_label:
+            model.learn(f"{2 * labels[row] - 1} {examples[row]}")
         else:
-            model.learn(f"{2 * label - 1} {example}")
+            predictions.append(model.predict(examples[row]))
     return np.array(predictions)

@@ -37,10 +37,22 @@ class Workload:
             features = {index: value for index, value in pairs if value != 0}
             yield features, int(labels[row]) if is_label else None
 
+    def format_examples(self) -> list[str]:
+        """Returns each event for Vowpal Wabbit, with numbers in namespace n and text in t."""
+        lines = pd.Series("|n", self.events.index)
+        texts = pd.Series(" |t", self.events.index)
+        for index, feature in enumerate(self.job["features"]):
+            codes, values = self._encode_column(feature)
+            if feature.get("hashed"):
+                texts += np.where(values == 0, "", [f" c{index}={code}" for code in codes])
+            else:
+                lines += [f" x{index}:{value:.7g}" for value in values]
+        return list(lines + texts)
+
     def _encode_column(self, feature: dict[str, Any]) -> tuple[NDArray[np.int64], Floats]:
-        """A text column gets an index for each of its values, not only for the job's categories."""
+        """A text column gets an index for each of its values."""
         column = self.events[feature["name"]]
-        if "categories" in feature:
+        if feature.get("hashed"):
             return pd.factorize(column)[0].clip(0), column.notna().to_numpy(float)
         if not pd.api.types.is_numeric_dtype(column):
             column = column.astype(str).str.lower().map(BOOLEANS)

@@ -13,7 +13,11 @@ import java.util.List;
  */
 final class HashInference {
   private static final int MAX_CROSSED_VALUE_COUNT = 1000;
+  private static final int MIN_CROSS_COUNT = 3;
   private static final int MAX_CROSS_COUNT = 16;
+
+  /** In a short file, the noise of further crosses costs more than they find. */
+  private static final int ROWS_PER_CROSS = 4000;
 
   /** The possible pairs of all crosses, of which most are usually rare or absent. */
   private static final int MAX_PAIR_COUNT = 4 << HashSettings.MAX_BITS;
@@ -95,10 +99,11 @@ final class HashInference {
     }
     pairs.sort(Comparator.comparingLong(Pair::countPairs));
     List<Cross> crosses = new ArrayList<>();
+    int maxCrossCount = Math.clamp(rowCount / ROWS_PER_CROSS, MIN_CROSS_COUNT, MAX_CROSS_COUNT);
     long pairCount = 0;
     for (Pair pair : pairs) {
       pairCount += pair.countPairs();
-      if (crosses.size() == MAX_CROSS_COUNT
+      if (crosses.size() == maxCrossCount
           || pairCount > MAX_PAIR_COUNT
           || pair.countPairs() > rowCount) {
         break;

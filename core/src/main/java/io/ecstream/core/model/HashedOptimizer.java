@@ -19,7 +19,7 @@ final class HashedOptimizer {
   private static final double RATE_FACTOR = 1.5;
 
   // In typical residuals. They keep the first labels of a value from causing full steps.
-  private static final double COLUMN_DAMPING = 2;
+  private static final double COLUMN_DAMPING = 1;
   private static final double CROSS_DAMPING = 20;
 
   private static final double EPSILON = 1e-10;

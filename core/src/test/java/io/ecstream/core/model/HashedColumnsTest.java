@@ -40,7 +40,7 @@ class HashedColumnsTest {
     double[] weights = run.getModel().getHashedWeights().exportWeights();
     assertThat(IntStream.range(0, weights.length).filter(index -> weights[index] != 0))
         .containsExactlyInAnyOrder(3103, 9114, 9719);
-    assertThat(weights[3103]).isCloseTo(0.3 * 0.5 / (2 * 0.5 + 0.5), within(1e-7));
+    assertThat(weights[3103]).isCloseTo(0.3 * 0.5 / (0.5 + 0.5), within(1e-7));
     assertThat(weights[9114]).isEqualTo(weights[3103]);
     assertThat(weights[9719]).isCloseTo(0.3 * 0.5 / (20 * 0.5 + 0.5), within(1e-7));
     assertThat(run.getModel().getCoefficients()).startsWith(0, 0, 0);
