@@ -4,6 +4,7 @@ import io.ecstream.core.coding.ErasureCode;
 import io.ecstream.core.model.Gradient;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
+import io.ecstream.core.model.Model;
 import io.ecstream.core.numeric.StandardizedColumns;
 import io.ecstream.core.numeric.VectorWarmUp;
 import io.ecstream.packing.FloatMatrix;
@@ -66,6 +67,12 @@ public final class KernelWarmUp {
   }
 
   private static void updateModel(Learner learner, WarmUpBatch batch) {
+    if (learner.hasHashedColumns()) {
+      Model initial = learner.createInitialModel();
+      Model next = learner.updateModel(initial, batch.rows, batch.labels, batch.sampleWeights);
+      initial.applyUpdate(next.encodeUpdate(initial));
+      return;
+    }
     StandardizedColumns columns = learner.standardizeColumns(batch.viewRawFeatures());
     Gradient columnGradient =
         learner.computeGradient(batch.coefficients, columns, batch.labels, batch.sampleWeights);

@@ -39,6 +39,12 @@ class BenchCommandTest {
   }
 
   @Test
+  void checksHashedColumnsAgainstTheExactReference() throws IOException {
+    assertThat(runBench("--single-process", "--hashed").get("reference").asText())
+        .isEqualTo("exact");
+  }
+
+  @Test
   void cyclesThroughTheRowsOfACsv() throws IOException {
     Path input =
         Files.writeString(
