@@ -38,7 +38,7 @@ final class ManifestSender {
     Map<Long, PackedRows> rowsByBatch = new LinkedHashMap<>();
     for (LoadedBatch batch : batches) {
       if (dispatch.trainer() == Trainer.TRAINER_SINK && batch.entry().getLabelledCount() > 0) {
-        rowsByBatch.put(batch.entry().getBatch(), batch.rows().selectLabelledRows().packRows());
+        rowsByBatch.put(batch.entry().getBatch(), batch.rows().packLabelledRows());
       }
     }
     DispatchSinks sinks = dispatch.sinks();

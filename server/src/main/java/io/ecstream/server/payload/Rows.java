@@ -15,6 +15,7 @@ import io.ecstream.server.wire.Pieces;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * The numeric columns of some events, each packed or as little-endian float64 values.
@@ -134,7 +135,17 @@ public record Rows(
     }
   }
 
+  /** Returns the labelled rows, unpacked unless they are all rows. */
   public Rows selectLabelledRows() {
+    return selectLabelledRows(features::selectRows);
+  }
+
+  /** Returns the labelled rows for a message. Packed values are not converted. */
+  public PackedRows packLabelledRows() {
+    return selectLabelledRows(features::selectPackedRows).packRows();
+  }
+
+  private Rows selectLabelledRows(Function<int[], ByteBuffer> selectFeatures) {
     int rowCount = features.getRowCount();
     double[] values = new double[rowCount + ColumnReader.PADDING];
     EventPacker.readColumn(labels, rowCount, values);
@@ -149,7 +160,7 @@ public record Rows(
     }
     int[] rows = Arrays.copyOf(indexes, count);
     return new Rows(
-        viewMatrix(features.selectRows(rows), count),
+        viewMatrix(selectFeatures.apply(rows), count),
         isStandardized,
         selectFromColumn(labels, rows),
         selectFromColumn(sampleWeights, rows));

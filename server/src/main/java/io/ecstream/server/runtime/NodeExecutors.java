@@ -13,8 +13,8 @@ import java.util.concurrent.ThreadFactory;
  */
 public record NodeExecutors(
     RoleExecutor role, Executor compute, Executor updates, Executor blocking) {
-  /** Enough for 10 GB/s of encoding. */
-  private static final int MAX_WORKER_COUNT = 4;
+  /** A source keeps three busy with encoding and sending 6 million events/s of 40 features. */
+  private static final int MAX_WORKER_COUNT = 8;
 
   /** Returns a few workers beside {@code role}, and a thread per blocking task in progress. */
   public static NodeExecutors createPooled(

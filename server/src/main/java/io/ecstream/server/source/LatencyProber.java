@@ -55,7 +55,7 @@ final class LatencyProber {
   void sendProbe() {
     Runnable completion = startTiming();
     int payloadBytes =
-        Math.clamp(weights.getTypicalPayloadBytes(), 1, (int) RunBuilder.FULL_RUN_BYTES);
+        Math.clamp(weights.getTypicalPayloadBytes(), 1, (int) RunSizer.MIN_FULL_RUN_BYTES);
     replicator.replicateRecord(
         UnsafeByteOperations.unsafeWrap(new byte[payloadBytes]),
         record ->

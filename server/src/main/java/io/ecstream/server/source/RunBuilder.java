@@ -17,12 +17,6 @@ final class RunBuilder {
   /** Covers 60 ms of commit latency at 500 MB/s, and takes a link of 1 Gbit/s about 250 ms. */
   static final long MAX_UNCOMMITTED_BYTES = 32 << 20;
 
-  /**
-   * A run is full at this size. A larger one saves little CPU time and takes longer in every stage,
-   * and it travels on one connection to one node (journal/one-machine.md).
-   */
-  static final long FULL_RUN_BYTES = 1536 << 10;
-
   /** Keeps the commit, which holds every request's cursor, within the limit of a command. */
   private static final int MAX_RANGE_BYTES = 1 << 20;
 
@@ -35,6 +29,7 @@ final class RunBuilder {
   private static final int DEFERRAL_PER_POLL_DELAY = 2;
 
   private final FairQueue queue;
+  private final RunSizer sizer;
   private final CreditBalance credit;
   private final Predicate<PendingRequest> tryDiscard;
   private int pacedSourceCount;
@@ -52,6 +47,7 @@ final class RunBuilder {
   RunBuilder(
       int sourceCount, CreditBalance credit, Predicate<PendingRequest> tryDiscard, long nowNanos) {
     queue = new FairQueue(nowNanos);
+    sizer = new RunSizer(nowNanos);
     this.credit = credit;
     this.tryDiscard = tryDiscard;
     setSourceCount(sourceCount);
@@ -70,17 +66,19 @@ final class RunBuilder {
 
   /**
    * Returns the requests of each run that is due: all that may leave once the interval has elapsed,
-   * and before that one run for each {@link #FULL_RUN_BYTES} that have arrived. Queued bytes would
-   * not do, because a throttled queue is always long.
+   * and before that one run whenever the bytes of a full one have arrived. Queued bytes would not
+   * do, because a throttled queue is always long.
    */
   List<List<PendingRequest>> takeRuns(long endOffset, boolean isUpdateChainBehind, long nowNanos) {
     credit.updateMeans(nowNanos);
+    sizer.updateSize(nowNanos);
     if (isAwaitingCredit) {
       pollDelayNanos += Math.max(0, nowNanos - pollNanos - BUSY_POLL_INTERVAL_NANOS);
     }
     pollNanos = nowNanos;
     boolean hasIntervalElapsed = nowNanos - closeNanos >= getIntervalNanos(isUpdateChainBehind);
-    if (queue.findFirst() == null || (!hasIntervalElapsed && arrivedBytes < FULL_RUN_BYTES)) {
+    if (queue.findFirst() == null
+        || (!hasIntervalElapsed && arrivedBytes < sizer.getFullRunBytes())) {
       return List.of();
     }
     queue.removeIdleCalls(nowNanos);
@@ -91,7 +89,7 @@ final class RunBuilder {
     isAwaitingCredit = false;
     credit.refillBalance(endOffset, nowNanos);
     List<List<PendingRequest>> runs = new ArrayList<>();
-    while (hasIntervalElapsed || arrivedBytes >= FULL_RUN_BYTES) {
+    while (hasIntervalElapsed || arrivedBytes >= sizer.getFullRunBytes()) {
       List<PendingRequest> run = takeRun();
       if (run.isEmpty()) {
         break;
@@ -99,7 +97,8 @@ final class RunBuilder {
       runs.add(run);
       closeNanos = nowNanos;
       pollDelayNanos = 0;
-      arrivedBytes = queue.findFirst() == null ? 0 : Math.max(0, arrivedBytes - FULL_RUN_BYTES);
+      arrivedBytes =
+          queue.findFirst() == null ? 0 : Math.max(0, arrivedBytes - sizer.getFullRunBytes());
     }
     return runs;
   }
@@ -113,7 +112,7 @@ final class RunBuilder {
     long intervalNanos = getIntervalNanos(false) + DEFERRAL_PER_POLL_DELAY * pollDelayNanos;
     return isAwaitingCredit
         && !isFirstRequestSparse()
-        && arrivedBytes < FULL_RUN_BYTES
+        && arrivedBytes < sizer.getFullRunBytes()
         && nowNanos - closeNanos < Math.min(intervalNanos, credit.getRefillPeriodNanos());
   }
 
@@ -128,7 +127,7 @@ final class RunBuilder {
     int rangeBytes = 0;
     for (PendingRequest request = queue.findFirst();
         request != null
-            && runBytes < FULL_RUN_BYTES
+            && runBytes < sizer.getFullRunBytes()
             && rangeBytes < MAX_RANGE_BYTES
             && uncommittedBytes < MAX_UNCOMMITTED_BYTES;
         request = queue.findFirst()) {
@@ -152,7 +151,9 @@ final class RunBuilder {
 
   /** Call for each request of a run when its outcome is known. */
   void finishRequest(PendingRequest request) {
-    uncommittedBytes -= request.prepared().getPayloadBytes();
+    int payloadBytes = request.prepared().getPayloadBytes();
+    uncommittedBytes -= payloadBytes;
+    sizer.recordFinishedRequest(payloadBytes, request.getRange().getEventCount());
   }
 
   int countWaitingCalls() {

@@ -123,6 +123,21 @@ class PayloadFormatTest {
   }
 
   @Test
+  void packsOnlyTheLabelledRows() {
+    double[] labels =
+        IntStream.range(0, 60).mapToDouble(id -> id % 3 == 0 ? id % 2 : Double.NaN).toArray();
+    EventColumns events = createEvents(0, 60).toBuilder().setLabels(encodeDoubles(labels)).build();
+
+    Rows rows =
+        Rows.unpackRows(readBatch(ALL_ROWS, writeSegment(events)).rows().packLabelledRows(), 1);
+
+    assertThat(ByteString.copyFrom(rows.features().unpackRows()))
+        .isEqualTo(encodeDoubles(IntStream.range(0, 20).mapToDouble(i -> 3 * i / 10.0).toArray()));
+    assertThat(rows.labels())
+        .isEqualTo(encodeDoubles(IntStream.range(0, 20).mapToDouble(i -> i % 2).toArray()));
+  }
+
+  @Test
   void readsVersion1AsStandardized() {
     MicroBatch batch = readBatch(acceptTwoRowsFrom(1, 9), createEvents(0, 20).toByteString());
 

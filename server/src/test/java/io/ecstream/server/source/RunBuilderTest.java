@@ -48,8 +48,23 @@ final class RunBuilderTest {
   }
 
   @Test
+  void runsGrowAfterManyBytesWereCommitted() {
+    int thirdBytes = (int) RunSizer.MIN_FULL_RUN_BYTES / 3;
+    for (int step = 0; step < 4; step++) {
+      addRequests("a", 60, thirdBytes, 0);
+      nowNanos += RUN_INTERVAL_NANOS;
+      takeAllRuns().forEach(run -> run.forEach(builder::finishRequest));
+    }
+
+    addRequests("a", 7, thirdBytes, 0);
+    assertThat(takeRun()).isEmpty();
+    addRequests("a", 1, thirdBytes, 0);
+    assertThat(takeAllRuns()).map(List::size).containsExactly(8);
+  }
+
+  @Test
   void closesAFullRunEarlyEvenWhileTheUpdateChainIsBehind() {
-    int thirdBytes = (int) RunBuilder.FULL_RUN_BYTES / 3;
+    int thirdBytes = (int) RunSizer.MIN_FULL_RUN_BYTES / 3;
     addRequests("a", 1, thirdBytes, 0);
     assertThat(takeRun()).hasSize(1);
 
