@@ -1,0 +1,49 @@
+# Fewer messages that carry no events
+
+## Problem
+
+At 1.5 million events/s the controllers took 716 ns of CPU time per event, of 4,932 for all nodes, and an idle cluster took a core.
+A message costs about 100 µs on its two nodes, whatever its size, because each wakes a thread with cold caches.
+
+`ControlTrafficTest` counts the messages between nodes in one simulated second, with a subscriber that commits every 20 ms.
+With 2 sources and 2 sinks that second has 194 runs, and with 16 and 8 it has 469.
+
+TABLE
+
+## Changes
+
+| Change | Its own effect, per second with 2 + 2 nodes under load |
+| --- | --- |
+| **One pair of witnesses.** A node used to receive an entry only after its own report, so each commit cost three messages per node. The leader now announces to one witness and its backup, and then sends the entries to all. Only the leader pushes, and a node asks all controllers only when its entries stop | 6,235 to 5,187 |
+| **Heartbeats on request.** A follower repeated its reply every 4 ms, so most appends got two. It now asks for an echo only when its last round trip is 10 ms old, which the appends prevent under load | 5,187 to 3,856, together with the next row. Idle, where it acts alone: 811 Raft messages to 420 |
+| **Checkpoints and positions wait for the next run,** at most 8 ms, and only while runs arrive. They were 30% of the proposals, each with its own syncs | 282 proposals take 207 rounds |
+| **`SinkProgress` states its own timeout.** An idle sink reports every 100 ms. A busy one reports to its pair every 10 ms, and to the others once per run interval of a source | PROGRESS |
+
+### Why one pair suffices
+
+A starting controller never does without both a witness and its backup, so an entry that such a pair has reported survives, whoever has received it.
+The rule already treated a joining node in that way. The receiver's own report had one more use: a restarted witness counts as complete once its session is open, and must then
+know a position at least that late. So the entries carry the sender's position, which the node records first. It refuses entries whose term is below its fence, since it would not record those.
+A snapshot has no position, and still waits for the node's own report. `WitnessChecker` is unchanged.
+
+No commit waits for one particular witness for more than 2 ms. The leader then announces to all, and keeps the first pair that answers.
+
+### Why the follower asks
+
+If the leader sends heartbeats every H, a follower's last complete round trip is up to 2H old. If the follower asks and the leader answers at once, it is up to H old.
+So H = 10 ms leaves the same margin to the timeout of 30 ms as the former 5 ms did.
+
+## The optimizing compiler
+
+Two earlier entries left it off ([commit-cost.md](commit-cost.md), [consensus-core.md](consensus-core.md)). With the inlining limit and thresholds of the sources, the controllers took 659 ns per event
+instead of 716, between 27 and 39 s into the load. The compiler itself was still 131 of those, so the steady state is about a quarter lower. A start took 8.6 s instead of 8.1.
+
+MEASURE
+
+## Not built
+
+| Option | Reason |
+| --- | --- |
+| Entries to the second follower only every 10 ms | It would save an estimated eighth of the controllers' time. Each commit would wait for the slower of two given disks instead of the second of three |
+| The announcement in parallel with the append | A witness could then report a position that never commits, and no log would be admitted |
+| Entries to uninvolved sources only every 10 ms | It would save an estimated 4,500 messages a second at 16 sources, and none at 2. A source computes its credit from the end of the order, and under `handoff` it needs the next run's holders |
