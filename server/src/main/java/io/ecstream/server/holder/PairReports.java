@@ -1,5 +1,6 @@
 package io.ecstream.server.holder;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static io.ecstream.server.runtime.Timeouts.SINK_PROGRESS_TIMEOUT_NANOS;
 
 import io.ecstream.server.wire.SinkProgress;
@@ -107,6 +108,7 @@ final class PairReports {
   }
 
   private static boolean isCurrent(Report report, long nowNanos) {
-    return nowNanos - report.arrivalNanos() < SINK_PROGRESS_TIMEOUT_NANOS;
+    long timeoutNanos = MILLISECONDS.toNanos(report.progress().getTimeoutMillis());
+    return nowNanos - report.arrivalNanos() < Math.max(SINK_PROGRESS_TIMEOUT_NANOS, timeoutNanos);
   }
 }

@@ -177,7 +177,10 @@ public final class Timeouts {
 
   public static final long SINK_PROGRESS_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
 
-  /** Without a report of a sink, until its last one no longer counts. */
+  /** Between the reports of a sink that has no work, and nothing new to report. */
+  public static final long IDLE_SINK_PROGRESS_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  /** The least time for which a sink's report counts. The report may state a longer one. */
   public static final long SINK_PROGRESS_TIMEOUT_NANOS = 5 * SINK_PROGRESS_INTERVAL_NANOS;
 
   /** Until ListModels, or an export at a past time, answers without the unscored versions. */

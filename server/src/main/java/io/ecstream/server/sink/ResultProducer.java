@@ -1,5 +1,6 @@
 package io.ecstream.server.sink;
 
+import java.util.ArrayList;
 import static io.ecstream.server.runtime.Timeouts.BUSY_POLL_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.SINK_PROGRESS_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.SINK_STALL_TIMEOUT_NANOS;
@@ -47,6 +48,8 @@ final class ResultProducer {
   private final PeerMonitor peers;
   private final CreditWindow credit;
   private final OrderFreshness freshness;
+  private final ProgressSender pairSender;
+  private final ProgressSender otherNodeSender;
   private final Queue<Long> recentNextBatches =
       new ArrayDeque<>(Collections.nCopies(LAG_REPORT_COUNT, 0L));
   private ClusterConfig config;
@@ -87,6 +90,9 @@ final class ResultProducer {
     credit = new CreditWindow(config.job().getBatchEventLimit(), ownProgressNanos);
     credit.setSourceCount(config.getNodeIds(NodeRole.SOURCE).size());
     freshness = new OrderFreshness(services.getReplica());
+    pairSender = new ProgressSender(environment.getNetwork(), this::listPairIds);
+    otherNodeSender = new ProgressSender(environment.getNetwork(), this::listOtherNodeIds);
+    otherNodeSender.scaleInterval(config.getNodeIds(NodeRole.SOURCE).size());
     pipeline = createPipeline();
   }
 
@@ -95,6 +101,7 @@ final class ResultProducer {
     config = newConfig;
     pipeline.replaceConfig(newConfig);
     credit.setSourceCount(newConfig.getNodeIds(NodeRole.SOURCE).size());
+    otherNodeSender.scaleInterval(newConfig.getNodeIds(NodeRole.SOURCE).size());
   }
 
   Checkpoint getCheckpoint() {
@@ -194,8 +201,14 @@ final class ResultProducer {
         && (isPeriodOver || finished.isPresent())) {
       shipResults(finished.orElse(ResultShipment.newBuilder().setCheckpoint(checkpoint).build()));
     }
-    if (isPeriodOver || isWindowAwaited(order, nowNanos)) {
-      sendReport(nowNanos);
+    if (isWindowAwaited(order, nowNanos)) {
+      updateReport(nowNanos);
+      otherNodeSender.sendNow(report, nowNanos);
+      pairSender.sendNow(report, nowNanos);
+    } else if (isPeriodOver) {
+      updateReport(nowNanos);
+      otherNodeSender.sendIfDue(report, order.getNextBatch(), nowNanos);
+      pairSender.sendIfDue(report, order.getNextBatch(), nowNanos);
     }
   }
 
@@ -216,7 +229,7 @@ final class ResultProducer {
         && nowNanos - reportNanos >= BUSY_POLL_INTERVAL_NANOS * pair.countActivePairs();
   }
 
-  private void sendReport(long nowNanos) {
+  private void updateReport(long nowNanos) {
     SinkProgress.Builder progress =
         pipeline
             .describeWindow(nowNanos)
@@ -232,11 +245,18 @@ final class ResultProducer {
     }
     report = (store.hasCapacity() ? progress : progress.clearWindowBatches()).build();
     reportNanos = nowNanos;
-    NodeMessage message = NodeMessage.newBuilder().setSinkProgress(report).build();
-    Stream.concat(
-            config.getNodeIds(NodeRole.SOURCE).stream(),
-            services.getReplica().getState().getSinkPairs().listSinkIds().stream())
-        .forEach(holderId -> environment.getNetwork().send(holderId, message));
+  }
+
+  /** This sink is a holder too, and so needs its own reports. */
+  private List<String> listPairIds() {
+    return List.of(environment.getNodeId(), pair.getPeerId());
+  }
+
+  private List<String> listOtherNodeIds() {
+    List<String> nodeIds = new ArrayList<>(config.getNodeIds(NodeRole.SOURCE));
+    nodeIds.addAll(services.getReplica().getState().getSinkPairs().listSinkIds());
+    nodeIds.removeAll(listPairIds());
+    return nodeIds;
   }
 
   /** The checkpoint must not advance after this sink has answered a survey. */

@@ -72,6 +72,9 @@ final class TimeoutsTest {
             PROGRESS_REPORT_INTERVAL_NANOS
                 + PROPOSAL_DEDUPLICATION_TIMEOUT_NANOS
                 + PROPOSAL_RETRY_INTERVAL_NANOS);
+    assertThat(SCORING_OUTAGE_TIMEOUT_NANOS)
+        .isGreaterThan(
+            2 * (Timeouts.IDLE_SINK_PROGRESS_INTERVAL_NANOS + SINK_PROGRESS_INTERVAL_NANOS));
     assertThat(RESULT_LOSS_TIMEOUT_NANOS).isGreaterThan(2 * LOST_RESULT_RETRY_INTERVAL_NANOS);
   }
 
