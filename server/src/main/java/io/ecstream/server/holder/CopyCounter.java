@@ -1,5 +1,6 @@
 package io.ecstream.server.holder;
 
+import io.ecstream.server.metadata.BatchSpan;
 import static io.ecstream.server.runtime.Timeouts.LIVENESS_TIMEOUT_NANOS;
 
 import com.google.common.collect.Maps;
@@ -140,17 +141,14 @@ final class CopyCounter {
     boolean areAllComplete =
         completeIds.size()
             > CopyPlacement.listPeers(view.getConfig(), environment.getNodeId()).size();
-    long firstBatch =
-        Math.max(order.getCheckpoint().getNextBatch(), areAllComplete ? separatedEndBatch : 0);
     Map<List<String>, Boolean> safetyByHolders = new HashMap<>();
     long count = 0;
-    for (long batch = firstBatch; batch < order.getNextBatch(); batch++) {
-      OrderedBatch entry = order.getBatch(batch);
+    for (BatchSpan span : order.listSpans(areAllComplete ? separatedEndBatch : 0)) {
       boolean isSafe =
           safetyByHolders.computeIfAbsent(
-              entry.getRecord().getHolderIdsList(),
+              span.getFirst().getRecord().getHolderIdsList(),
               ids -> containsPartners(ids.stream().filter(completeIds::contains).toList()));
-      count += isSafe ? 0 : entry.getEventCount();
+      count += isSafe ? 0 : span.getEventCount();
     }
     if (count == 0) {
       separatedEndBatch = order.getNextBatch();

@@ -1,5 +1,6 @@
 package io.ecstream.server.holder;
 
+import io.ecstream.server.metadata.BatchSpan;
 import static io.ecstream.server.runtime.Timeouts.HOLDER_SCAN_INTERVAL_NANOS;
 
 import io.ecstream.server.membership.ClusterView;
@@ -55,8 +56,10 @@ final class HolderReplacer {
     }
     BatchOrder order = replica.getState().getOrder();
     Set<List<String>> holderLists = new LinkedHashSet<>();
-    for (long batch = order.getCheckpoint().getNextBatch(); batch < scanEndBatch; batch++) {
-      holderLists.add(order.getBatch(batch).getRecord().getHolderIdsList());
+    for (BatchSpan span : order.listSpans(0)) {
+      if (span.getFirst().getBatch() < scanEndBatch) {
+        holderLists.add(span.getFirst().getRecord().getHolderIdsList());
+      }
     }
     for (List<String> holderIds : holderLists) {
       if (needsLocalCopy(holderIds, nowNanos)) {

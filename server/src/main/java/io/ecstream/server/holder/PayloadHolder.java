@@ -1,5 +1,6 @@
 package io.ecstream.server.holder;
 
+import io.ecstream.server.metadata.BatchSpan;
 import static io.ecstream.server.runtime.Timeouts.PAYLOAD_RECLAIM_INTERVAL_NANOS;
 
 import io.ecstream.server.metadata.BacklogCharge;
@@ -49,8 +50,8 @@ public final class PayloadHolder {
    */
   private final Map<RecordId, Long> unorderedCharges = new LinkedHashMap<>();
 
-  /** The retained entries below {@code nextBatch}. */
-  private final Deque<OrderedBatch> orderedBatches = new ArrayDeque<>();
+  /** The spans with retained entries below {@code nextBatch}. */
+  private final Deque<BatchSpan> orderedSpans = new ArrayDeque<>();
 
   private final Interval reclaimInterval = Interval.ofNanos(PAYLOAD_RECLAIM_INTERVAL_NANOS);
   private long unorderedBytes;
@@ -144,7 +145,7 @@ public final class PayloadHolder {
     followOrder();
     if (holderAdditionCount != getOrder().getHolderAdditionCount()) {
       holderAdditionCount = getOrder().getHolderAdditionCount();
-      orderedBatches.forEach(batch -> updateRepair(batch.getRecord().getId()));
+      orderedSpans.forEach(span -> updateRepair(getRecordId(span)));
     }
 
     if (reclaimInterval.tryRestart(nowNanos)) {
@@ -180,27 +181,30 @@ public final class PayloadHolder {
   private void followOrder() {
     BatchOrder order = getOrder();
     long firstRetainedBatch = order.getCheckpoint().getNextBatch();
-    while (!orderedBatches.isEmpty() && orderedBatches.getFirst().getBatch() < firstRetainedBatch) {
-      RecordId id = orderedBatches.removeFirst().getRecord().getId();
+    while (!orderedSpans.isEmpty() && orderedSpans.getFirst().getEndBatch() <= firstRetainedBatch) {
+      RecordId id = getRecordId(orderedSpans.removeFirst());
       if (order.findRetainedRecord(id) == null) {
         store.removeRecord(id);
         repair.removeRecord(id);
       }
     }
-    nextBatch = Math.max(nextBatch, firstRetainedBatch);
-    for (; nextBatch < order.getNextBatch(); nextBatch++) {
-      OrderedBatch batch = order.getBatch(nextBatch);
-      RecordId id = batch.getRecord().getId();
-      if (orderedBatches.isEmpty() || !orderedBatches.getLast().getRecord().getId().equals(id)) {
+    for (BatchSpan span : order.listSpans(nextBatch)) {
+      RecordId id = getRecordId(span);
+      if (orderedSpans.isEmpty() || !getRecordId(orderedSpans.getLast()).equals(id)) {
         removeUnorderedRecord(id);
         updateRepair(id);
       }
-      orderedBatches.addLast(batch);
+      orderedSpans.addLast(span);
     }
+    nextBatch = order.getNextBatch();
+  }
+
+  private static RecordId getRecordId(BatchSpan span) {
+    return span.getFirst().getRecord().getId();
   }
 
   private void handleStoreChange(RecordId id) {
-    // The repair ends with the release of the entry, so that must be in orderedBatches.
+    // The repair ends with the release of the entry, so that must be in orderedSpans.
     followOrder();
     updateRepair(id);
   }

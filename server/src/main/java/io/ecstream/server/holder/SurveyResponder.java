@@ -1,5 +1,6 @@
 package io.ecstream.server.holder;
 
+import io.ecstream.server.metadata.BatchSpan;
 import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.runtime.Network;
@@ -58,10 +59,11 @@ public final class SurveyResponder {
   private void describeInputs(SurveyAnswer.Builder answer, long endBatch) {
     BatchOrder order = replica.getState().getOrder();
     BatchRange.Builder range = null;
-    for (long batch = order.getCheckpoint().getNextBatch(); batch < endBatch; batch++) {
-      if (store.canSupplyRecord(order.getBatch(batch).getRecord())) {
-        range = range == null ? answer.addInputsBuilder().setFirstBatch(batch) : range;
-        range.setEndBatch(batch + 1);
+    for (BatchSpan span : order.listSpans(0)) {
+      long firstBatch = span.getFirst().getBatch();
+      if (firstBatch < endBatch && store.canSupplyRecord(span.getFirst().getRecord())) {
+        range = range == null ? answer.addInputsBuilder().setFirstBatch(firstBatch) : range;
+        range.setEndBatch(Math.min(span.getEndBatch(), endBatch));
       } else {
         range = null;
       }

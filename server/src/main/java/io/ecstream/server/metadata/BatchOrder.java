@@ -1,5 +1,10 @@
 package io.ecstream.server.metadata;
 
+import java.util.Objects;
+import java.util.Collections;
+import java.util.Arrays;
+import com.google.common.collect.Lists;
+import com.google.common.base.Preconditions;
 import io.ecstream.protocol.v1.ChangeKind;
 import io.ecstream.server.wire.AddHolder;
 import io.ecstream.server.wire.Checkpoint;
@@ -18,29 +23,41 @@ import org.jspecify.annotations.Nullable;
 /** The total order of micro-batches and changes, from the cluster's checkpoint on. */
 public final class BatchOrder {
   /**
-   * Every controller, source and sink keeps the retained entries on its heap and in snapshots. The
+   * Every controller, source and sink keeps the retained spans on its heap and in snapshots. The
    * backlog bound alone allows a million of them if each has one event.
    */
-  public static final int MAX_RETAINED_BATCHES = 100_000;
+  public static final int MAX_RETAINED_SPANS = 100_000;
 
-  private final List<OrderedBatch> batches = new ArrayList<>();
+  /** A micro-batch takes 16 bytes of its span. */
+  static final int MAX_RETAINED_BATCHES = 1_000_000;
+
+  /** Twice the micro-batches that can be in flight. */
+  private static final int CACHED_BATCH_COUNT = 2048;
+
+  private final List<BatchSpan> spans = new ArrayList<>();
+
+  /** Recent results of {@link #getBatch}, by their number modulo the length. */
+  private final @Nullable OrderedBatch[] cachedBatches = new OrderedBatch[CACHED_BATCH_COUNT];
+
   private final Map<RecordId, RecordReference> retainedRecords = new HashMap<>();
   private Checkpoint checkpoint;
   private long chargedBytes;
   private long holderAdditionCount;
   private long importBytes;
+
+  /** Of the first entry of each span. */
   private long rowRangeCount;
 
   BatchOrder(MetadataSnapshot snapshot) {
     checkpoint = snapshot.getCheckpoint();
     holderAdditionCount = snapshot.getHolderAdditionCount();
-    snapshot.getBatchesList().forEach(this::retainBatch);
+    snapshot.getBatchesList().forEach(message -> retainSpan(BatchSpan.fromMessage(message)));
   }
 
   void writeSnapshot(MetadataSnapshot.Builder snapshot) {
     snapshot
         .setCheckpoint(checkpoint)
-        .addAllBatches(batches)
+        .addAllBatches(Lists.transform(spans, BatchSpan::toMessage))
         .setHolderAdditionCount(holderAdditionCount);
   }
 
@@ -50,18 +67,34 @@ public final class BatchOrder {
   }
 
   public long getNextBatch() {
-    return checkpoint.getNextBatch() + batches.size();
+    return spans.isEmpty() ? checkpoint.getNextBatch() : spans.getLast().getEndBatch();
   }
 
   public long getNextOffset() {
-    return batches.isEmpty()
+    return spans.isEmpty()
         ? checkpoint.getNextOffset()
-        : batches.getLast().getFirstOffset() + batches.getLast().getEventCount();
+        : spans.getLast().getFirst().getFirstOffset() + spans.getLast().getEventCount();
   }
 
   /** Returns an entry from the checkpoint up to, but excluding, {@link #getNextBatch}. */
   public OrderedBatch getBatch(long batchNumber) {
-    return batches.get(Math.toIntExact(batchNumber - checkpoint.getNextBatch()));
+    Objects.checkIndex(batchNumber - checkpoint.getNextBatch(), getRetainedCount());
+    int cacheIndex = (int) (batchNumber % CACHED_BATCH_COUNT);
+    OrderedBatch batch = cachedBatches[cacheIndex];
+    if (batch == null || batch.getBatch() != batchNumber) {
+      batch = spans.get(findSpanIndex(batchNumber)).createBatch(batchNumber);
+      // A change can hold a large model, which must not outlive its release.
+      cachedBatches[cacheIndex] = batch.hasRecord() ? batch : null;
+    }
+    return batch;
+  }
+
+  /**
+   * Returns the spans that have a retained entry from {@code firstBatch} on. The list is valid until
+   * the order changes.
+   */
+  public List<BatchSpan> listSpans(long firstBatch) {
+    return firstBatch >= getNextBatch() ? List.of() : Collections.unmodifiableList(spans.subList(findSpanIndex(firstBatch), spans.size()));
   }
 
   /** Returns the record if it is committed and not yet released. */
@@ -75,18 +108,24 @@ public final class BatchOrder {
   }
 
   boolean isFull(MetadataLimits limits) {
-    return batches.size() >= MAX_RETAINED_BATCHES || rowRangeCount >= limits.getMaxRowRanges();
+    return spans.size() >= MAX_RETAINED_SPANS
+        || getRetainedCount() >= MAX_RETAINED_BATCHES
+        || rowRangeCount >= limits.getMaxRowRanges();
   }
 
-  /** Returns the used fraction of the limit on entries or on row ranges, whichever is higher. */
+  /** Returns the used fraction of the limit on spans, entries or row ranges that is nearest. */
   public double getUsedFraction() {
     return Math.max(
-        (double) batches.size() / MAX_RETAINED_BATCHES,
+        Math.max((double) spans.size() / MAX_RETAINED_SPANS, (double) getRetainedCount() / MAX_RETAINED_BATCHES),
         (double) rowRangeCount / LimitSets.MAX_ROW_RANGES);
   }
 
   public int getRetainedCount() {
-    return batches.size();
+    return Math.toIntExact(getNextBatch() - checkpoint.getNextBatch());
+  }
+
+  int getSpanCount() {
+    return spans.size();
   }
 
   long getImportBytes() {
@@ -111,11 +150,11 @@ public final class BatchOrder {
 
   /** Returns the epoch of the job after the last entry. */
   public long getJobEpoch() {
-    return batches.isEmpty() ? checkpoint.getJobEpoch() : batches.getLast().getJobEpoch();
+    return spans.isEmpty() ? checkpoint.getJobEpoch() : spans.getLast().getFirst().getJobEpoch();
   }
 
   public boolean isFrozen() {
-    return batches.isEmpty() ? checkpoint.getIsFrozen() : batches.getLast().getIsFrozen();
+    return spans.isEmpty() ? checkpoint.getIsFrozen() : spans.getLast().getFirst().getIsFrozen();
   }
 
   /** Appends an entry, which gets its number, offset, job epoch and training state here. */
@@ -133,78 +172,113 @@ public final class BatchOrder {
         .setIsFrozen(isFrozen)
         .setLabelledCount(isFrozen ? 0 : builder.getLabelledCount());
     OrderedBatch batch = builder.setBatch(getNextBatch()).setFirstOffset(getNextOffset()).build();
-    retainBatch(batch);
+    retainSpan(new BatchSpan(batch));
     return batch;
+  }
+
+  /** Appends a micro-batch of consecutive rows to the run of the last entry. */
+  void extendLastRun(int firstRow, int eventCount, int labelledCount, int resultBytes) {
+    spans.getLast().appendBatch(firstRow, eventCount, isFrozen() ? 0 : labelledCount, resultBytes);
   }
 
   /** Changes whole runs, since {@code end_batch} was the end of the proposer's order. */
   Outcome addHolder(String nodeId, AddHolder command) {
-    batches.replaceAll(
-        batch -> {
-          List<String> holderIds = batch.getRecord().getHolderIdsList();
-          if (!batch.hasRecord()
-              || batch.getBatch() >= command.getEndBatch()
-              || !holderIds.equals(command.getExpectedHolderIdsList())) {
-            return batch;
-          }
-          RecordReference record = batch.getRecord().toBuilder().addHolderIds(nodeId).build();
-          retainedRecords.put(record.getId(), record);
-          holderAdditionCount++;
-          return batch.toBuilder().setRecord(record).build();
-        });
+    int endIndex = splitSpanAt(command.getEndBatch());
+    for (int index = 0; index < endIndex; index++) {
+      OrderedBatch first = spans.get(index).getFirst();
+      if (first.hasRecord()
+          && first.getRecord().getHolderIdsList().equals(command.getExpectedHolderIdsList())) {
+        RecordReference record = first.getRecord().toBuilder().addHolderIds(nodeId).build();
+        retainedRecords.put(record.getId(), record);
+        holderAdditionCount += spans.get(index).getBatchCount();
+        spans.set(index, spans.get(index).withFirst(first.toBuilder().setRecord(record).build()));
+      }
+    }
+    Arrays.fill(cachedBatches, null);
     return Outcome.APPLIED;
   }
 
   /** Sets the {@link OrderedBatch#getSkip} of retained entries, which then need no input. */
   void markEntries(MarkedEntries marked) {
-    for (long number = marked.getFirstBatch(); number < marked.getEndBatch(); number++) {
+    int firstIndex = splitSpanAt(marked.getFirstBatch());
+    int endIndex = splitSpanAt(marked.getEndBatch());
+    for (int index = firstIndex; index < endIndex; index++) {
       OrderedBatch.Builder builder =
-          getBatch(number).toBuilder().setSkip(marked.getSkip()).clearLabelledCount();
+          spans.get(index).getFirst().toBuilder().setSkip(marked.getSkip()).clearLabelledCount();
       if (builder.hasRecord()) {
         builder.getRecordBuilder().clearHolderIds();
       }
-      OrderedBatch batch = builder.build();
-      batches.set(Math.toIntExact(number - checkpoint.getNextBatch()), batch);
-      if (batch.hasRecord() && isLastOfRun(batch)) {
-        retainedRecords.put(batch.getRecord().getId(), batch.getRecord());
+      OrderedBatch first = builder.build();
+      spans.set(index, spans.get(index).withFirst(first));
+      if (first.hasRecord() && isLastOfRun(index)) {
+        retainedRecords.put(first.getRecord().getId(), first.getRecord());
       }
     }
+    Arrays.fill(cachedBatches, null);
     holderAdditionCount++;
   }
 
   /** Releases every entry before {@code candidate}, if that is newer than the checkpoint. */
   void advanceCheckpoint(Checkpoint candidate) {
-    long releasedCount = candidate.getNextBatch() - checkpoint.getNextBatch();
-    if (releasedCount <= 0) {
+    if (candidate.getNextBatch() <= checkpoint.getNextBatch()) {
       return;
     }
-    List<OrderedBatch> released = batches.subList(0, Math.toIntExact(releasedCount));
-    for (OrderedBatch batch : released) {
-      if (isLastOfRun(batch)) {
-        retainedRecords.remove(batch.getRecord().getId());
-        chargedBytes -= BacklogCharge.computeRecordCharge(batch.getRecord().getPayloadBytes());
+    Preconditions.checkArgument(
+        candidate.getNextBatch() <= getNextBatch(),
+        "a checkpoint has next_batch %s, but the order ends at %s",
+        candidate.getNextBatch(),
+        getNextBatch());
+    int releasedCount = splitSpanAt(candidate.getNextBatch());
+    for (int index = 0; index < releasedCount; index++) {
+      OrderedBatch first = spans.get(index).getFirst();
+      if (isLastOfRun(index)) {
+        retainedRecords.remove(first.getRecord().getId());
+        chargedBytes -= BacklogCharge.computeRecordCharge(first.getRecord().getPayloadBytes());
       }
-      importBytes -= countImportBytes(batch);
-      rowRangeCount -= batch.getAcceptedRowsCount();
+      importBytes -= countImportBytes(first);
+      rowRangeCount -= first.getAcceptedRowsCount();
     }
-    released.clear();
+    spans.subList(0, releasedCount).clear();
     checkpoint = candidate.toBuilder().clearChangeModels().build();
   }
 
-  private void retainBatch(OrderedBatch batch) {
-    batches.add(batch);
-    importBytes += countImportBytes(batch);
-    rowRangeCount += batch.getAcceptedRowsCount();
-    if (!batch.hasRecord()
-        || retainedRecords.put(batch.getRecord().getId(), batch.getRecord()) == null) {
-      chargedBytes += BacklogCharge.computeRecordCharge(batch.getRecord().getPayloadBytes());
+  private void retainSpan(BatchSpan span) {
+    spans.add(span);
+    OrderedBatch first = span.getFirst();
+    importBytes += countImportBytes(first);
+    rowRangeCount += first.getAcceptedRowsCount();
+    if (!first.hasRecord()
+        || retainedRecords.put(first.getRecord().getId(), first.getRecord()) == null) {
+      chargedBytes += BacklogCharge.computeRecordCharge(first.getRecord().getPayloadBytes());
     }
   }
 
+  /** Returns the number of spans that end at or before {@code batchNumber}. */
+  private int findSpanIndex(long batchNumber) {
+    int index =
+        Collections.binarySearch(Lists.transform(spans, BatchSpan::getEndBatch), batchNumber);
+    return index >= 0 ? index + 1 : -index - 1;
+  }
+
+  /** Splits a span that crosses {@code batchNumber}, and returns the number of earlier spans. */
+  private int splitSpanAt(long batchNumber) {
+    int index = findSpanIndex(batchNumber);
+    if (index == spans.size() || spans.get(index).getFirst().getBatch() >= batchNumber) {
+      return index;
+    }
+    BatchSpan span = spans.get(index);
+    BatchSpan second = span.createSubspan(batchNumber, span.getEndBatch());
+    spans.set(index, span.createSubspan(span.getFirst().getBatch(), batchNumber));
+    spans.add(index + 1, second);
+    rowRangeCount += second.getFirst().getAcceptedRowsCount();
+    return index + 1;
+  }
+
   /** A change counts as a run of its own. */
-  private boolean isLastOfRun(OrderedBatch batch) {
-    return !batch.hasRecord()
-        || batch.getBatch() + 1 == getNextBatch()
-        || !getBatch(batch.getBatch() + 1).getRecord().getId().equals(batch.getRecord().getId());
+  private boolean isLastOfRun(int spanIndex) {
+    OrderedBatch first = spans.get(spanIndex).getFirst();
+    return !first.hasRecord()
+        || spanIndex + 1 == spans.size()
+        || !spans.get(spanIndex + 1).getFirst().getRecord().getId().equals(first.getRecord().getId());
   }
 }

@@ -59,7 +59,7 @@ final class LimitSets {
         .setMaxSubscriptions(MAX_SUBSCRIPTIONS)
         .setMaxFilterBytes(SubscriptionRequests.MAX_FILTER_BYTES)
         .setMaxImportBytes(MAX_IMPORT_BYTES)
-        .setMaxBatchesAtImport(BatchOrder.MAX_RETAINED_BATCHES)
+        .setMaxBatchesAtImport(BatchOrder.MAX_RETAINED_SPANS)
         .setMaxBacklogBytesAtImport(maxBacklogBytes)
         .setMaxRowRanges(MAX_ROW_RANGES)
         .setMaxChangeReceipts(MAX_CHANGE_RECEIPTS)

@@ -72,8 +72,8 @@ public final class MemberDependencies {
   }
 
   private static Optional<String> findRetainedPayload(BatchOrder order, List<String> nodeIds) {
-    for (long batch = order.getCheckpoint().getNextBatch(); batch < order.getNextBatch(); batch++) {
-      List<String> holderIds = order.getBatch(batch).getRecord().getHolderIdsList();
+    for (BatchSpan span : order.listSpans(0)) {
+      List<String> holderIds = span.getFirst().getRecord().getHolderIdsList();
       if (!Collections.disjoint(holderIds, nodeIds)) {
         return Optional.of(
             "it holds events that await their results; check that the processors, the sinks and one of the holders %s are running"

@@ -150,7 +150,7 @@ final class ModelChanges {
       return Optional.of(
           "retained model imports would exceed " + limits.getMaxImportBytes() + " bytes");
     }
-    if (order.getRetainedCount() >= limits.getMaxBatchesAtImport()) {
+    if (order.getSpanCount() >= limits.getMaxBatchesAtImport()) {
       return Optional.of(order.getRetainedCount() + " micro-batches and imports are retained");
     }
     if (backlogBytes + BacklogCharge.computeRecordCharge(0) > limits.getMaxBacklogBytesAtImport()) {

@@ -47,7 +47,10 @@ public final class ProducerCharges {
    * the record, which has {@code payloadBytes} for {@code rowCount} rows.
    */
   void chargeBatch(long firstOffset, List<ProducerRange> ranges, long payloadBytes, int rowCount) {
-    long eventCount = ranges.stream().mapToLong(ProducerRange::getEventCount).sum();
+    long eventCount = 0;
+    for (ProducerRange range : ranges) {
+      eventCount += range.getEventCount();
+    }
     long offset = firstOffset;
     for (ProducerRange range : ranges) {
       long recordBytes = BacklogCharge.computeRecordCharge(payloadBytes) * range.getEventCount();

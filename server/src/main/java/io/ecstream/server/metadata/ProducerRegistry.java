@@ -126,8 +126,8 @@ public final class ProducerRegistry {
 
   /** Returns the reason to refuse a cursor of {@code cursorBytes}. Only growth is refused. */
   Optional<String> findCursorRefusalReason(
-      String producerId, int cursorBytes, MetadataLimits limits) {
-    int addedBytes = cursorBytes - getProducer(producerId).getCursor().size();
+      ProducerState producer, int cursorBytes, MetadataLimits limits) {
+    int addedBytes = cursorBytes - producer.getCursor().size();
     return addedBytes > 0 && chargedBytes + addedBytes > limits.getMaxProducerBytes()
         ? Optional.of(
             "cannot store a cursor of %d bytes: %s"

@@ -43,7 +43,11 @@ public final class ProducerTable {
    * change, so a replica that lags may give it.
    */
   public Optional<ProduceResponse> findFinalResponse(ProducerRange range) {
-    ProducerState producer = registry.getProducer(range.getProducerId());
+    return findFinalResponse(registry.getProducer(range.getProducerId()), range);
+  }
+
+  private static Optional<ProduceResponse> findFinalResponse(
+      ProducerState producer, ProducerRange range) {
     long epochAge = producer.getEpoch() - range.getEpoch();
     if (epochAge > 0) {
       ProduceResponse.Builder response =
@@ -72,11 +76,11 @@ public final class ProducerTable {
 
   /** Returns the response to a range that must not be accepted; empty if it continues the epoch. */
   Optional<ProduceResponse> findRejection(ProducerRange range, MetadataLimits limits) {
-    Optional<ProduceResponse> finalResponse = findFinalResponse(range);
+    ProducerState producer = registry.getProducer(range.getProducerId());
+    Optional<ProduceResponse> finalResponse = findFinalResponse(producer, range);
     if (finalResponse.isPresent()) {
       return finalResponse;
     }
-    ProducerState producer = registry.getProducer(range.getProducerId());
     if (!isEpochOwner(producer, range)) {
       return Optional.of(
           createResponse(range, Status.STATUS_FENCED)
@@ -89,7 +93,7 @@ public final class ProducerTable {
         range.getEpoch() == producer.getEpoch() && registry.containsId(range.getProducerId());
     if (isCurrentEpoch && range.getFirstSequence() == producer.getCommittedSequence()) {
       return registry
-          .findCursorRefusalReason(range.getProducerId(), range.getCursor().size(), limits)
+          .findCursorRefusalReason(producer, range.getCursor().size(), limits)
           .map(reason -> createRefusal(range, reason));
     }
     boolean isGap = isCurrentEpoch && range.getFirstSequence() > producer.getCommittedSequence();
@@ -118,13 +122,17 @@ public final class ProducerTable {
             .build());
   }
 
-  ProduceResponse acceptRange(ProducerRange range) {
+  void acceptRange(ProducerRange range) {
     registry.putProducer(
         range.getProducerId(),
         registry.getProducer(range.getProducerId()).toBuilder()
             .setCommittedSequence(getEndSequence(range))
             .setCursor(range.getCursor())
             .build());
+  }
+
+  /** Returns the response to a range that {@link #acceptRange} has accepted. */
+  static ProduceResponse createAcceptance(ProducerRange range) {
     return createCommittedResponse(range, getEndSequence(range));
   }
 
@@ -191,7 +199,7 @@ public final class ProducerTable {
         && Long.compareUnsigned(updateNumber, producer.getCursorUpdateNumber()) >= 0) {
       Optional<String> refusalReason =
           registry.findCursorRefusalReason(
-              request.getProducerId(), update.getCursor().size(), limits);
+              producer, update.getCursor().size(), limits);
       if (refusalReason.isPresent()) {
         return LimitSets.createRefusal(refusalReason.get());
       }

@@ -1,5 +1,8 @@
 package io.ecstream.server.metadata;
 
+import io.ecstream.server.runtime.ClusterVersion;
+import java.util.function.Supplier;
+import com.google.common.collect.Lists;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.server.wire.CommitRecord;
 import io.ecstream.server.wire.MetadataLimits;
@@ -17,50 +20,70 @@ final class RunCommit {
   private final CommitRecord command;
   private final MetadataLimits limits;
   private final int sinkPair;
-  private final OrderedBatch.Builder batch = OrderedBatch.newBuilder();
-  private final List<ProducerRange> batchRanges = new ArrayList<>();
+  private final int rowCount;
+  private final boolean hasRemovedHolder;
   private boolean isRecordCharged;
+
+  // The open micro-batch.
+  private final List<ProducerRange> batchRanges = new ArrayList<>();
+  private final List<RowRange.Builder> batchRows = new ArrayList<>();
+  private int eventCount;
+  private int labelledCount;
+  private long resultBytes;
 
   RunCommit(MetadataState state, CommitRecord command, MetadataLimits limits) {
     this.state = state;
     this.command = command;
     this.limits = limits;
     sinkPair = state.getSinkPairs().selectPair();
+    rowCount = command.getRangesList().stream().mapToInt(ProducerRange::getEventCount).sum();
+    hasRemovedHolder =
+        command.getRecord().getHolderIdsList().stream().anyMatch(state.getMembers()::isRemoved);
   }
 
   /** Accepts or rejects each range by itself. */
   Outcome orderRanges() {
-    List<ProduceResponse> responses = new ArrayList<>(command.getRangesCount());
-    int rowCount = command.getRangesList().stream().mapToInt(ProducerRange::getEventCount).sum();
+    long firstOffset = state.getOrder().getNextOffset();
+    List<Supplier<ProduceResponse>> responses = new ArrayList<>(command.getRangesCount());
     BitSet acceptedIndexes = new BitSet();
     int firstRow = 0;
     for (ProducerRange range : command.getRangesList()) {
       Optional<ProduceResponse> rejection = state.getProducers().findRejection(range, limits);
       if (rejection.isEmpty()) {
         if (command.getMaxBatchEvents() > 0
-            && batch.getEventCount() + range.getEventCount() > command.getMaxBatchEvents()) {
-          appendBatch(rowCount);
+            && eventCount + range.getEventCount() > command.getMaxBatchEvents()) {
+          appendBatch();
         }
         rejection = findRefusalReason(range).map(text -> ProducerTable.createRefusal(range, text));
       }
-      acceptedIndexes.set(responses.size(), rejection.isEmpty());
-      responses.add(rejection.isPresent() ? rejection.get() : acceptRange(range, firstRow));
+      if (rejection.isPresent()) {
+        responses.add(rejection::get);
+      } else {
+        acceptRange(range, firstRow);
+        acceptedIndexes.set(responses.size());
+        responses.add(() -> ProducerTable.createAcceptance(range));
+      }
       firstRow += range.getEventCount();
     }
-    appendBatch(rowCount);
-    return new Outcome.RangeResponses(responses, acceptedIndexes);
+    appendBatch();
+    if (isRecordCharged) {
+      long acceptedCount = state.getOrder().getNextOffset() - firstOffset;
+      state.getSinkPairs().recordEvents(sinkPair, Math.toIntExact(acceptedCount));
+    }
+    // Of all the nodes that apply the commit, only its proposer reads the responses.
+    return new Outcome.RangeResponses(Lists.transform(responses, Supplier::get), acceptedIndexes);
   }
 
   private Optional<String> findRefusalReason(ProducerRange range) {
     long charge =
-        BacklogCharge.computeRecordCharge(batch.getResultBytes() + range.getResultBytes())
+        BacklogCharge.computeRecordCharge(resultBytes + range.getResultBytes())
             + (isRecordCharged
                 ? 0
                 : BacklogCharge.computeRecordCharge(command.getRecord().getPayloadBytes()));
     if (state.getBacklogBytes() + charge > command.getMaxBacklogBytes()) {
       return Optional.of("backlog.max_bytes is reached");
     }
-    if (command.getRecord().getHolderIdsList().stream().anyMatch(state.getMembers()::isRemoved)) {
+    if (hasRemovedHolder) {
       return Optional.of("a holder of the events has been removed from the cluster");
     }
     if (!state.getJobs().isValidationCurrent(range)) {
@@ -73,49 +96,67 @@ final class RunCommit {
         : Optional.empty();
   }
 
-  private ProduceResponse acceptRange(ProducerRange range, int firstRow) {
-    batch
-        .setEventCount(batch.getEventCount() + range.getEventCount())
-        .setLabelledCount(batch.getLabelledCount() + range.getLabelledCount())
-        .setResultBytes(batch.getResultBytes() + range.getResultBytes());
-    RowRange.Builder last =
-        batch.getAcceptedRowsCount() == 0
-            ? null
-            : batch.getAcceptedRowsBuilder(batch.getAcceptedRowsCount() - 1);
+  private void acceptRange(ProducerRange range, int firstRow) {
+    eventCount += range.getEventCount();
+    labelledCount += range.getLabelledCount();
+    resultBytes += range.getResultBytes();
+    RowRange.Builder last = batchRows.isEmpty() ? null : batchRows.getLast();
     // The number of row ranges is limited, so commits of earlier formats must not merge them.
     if (last != null
         && command.getMaxBatchEvents() > 0
         && last.getFirstRow() + last.getRowCount() == firstRow) {
       last.setRowCount(last.getRowCount() + range.getEventCount());
     } else {
-      batch.addAcceptedRows(
-          RowRange.newBuilder().setFirstRow(firstRow).setRowCount(range.getEventCount()));
+      batchRows.add(RowRange.newBuilder().setFirstRow(firstRow).setRowCount(range.getEventCount()));
     }
     batchRanges.add(range);
-    return state.getProducers().acceptRange(range);
+    state.getProducers().acceptRange(range);
   }
 
-  private void appendBatch(int recordRowCount) {
-    if (batch.getEventCount() == 0) {
+  private void appendBatch() {
+    if (eventCount == 0) {
       return;
     }
-    if (batch.getEventCount() == recordRowCount) {
-      batch.clearAcceptedRows();
-    }
+    BatchOrder order = state.getOrder();
     state
         .getProducerCharges()
         .chargeBatch(
-            state.getOrder().getNextOffset(),
+            order.getNextOffset(),
             batchRanges,
             command.getRecord().getPayloadBytes(),
-            recordRowCount);
-    state.getOrder().appendBatch(batch.setRecord(command.getRecord()).setSinkPair(sinkPair));
-    state.getSinkPairs().recordEvents(sinkPair, batch.getEventCount());
-    state
-        .getSubscriptions()
-        .addResults(batch.getEventCount(), batch.getResultBytes(), limits.getResultSpanBytes());
+            rowCount);
+    // The number of spans is limited, so each micro-batch of an earlier version must start one.
+    if (isRecordCharged
+        && batchRows.size() == 1
+        && state.getClusterVersion() >= ClusterVersion.V5) {
+      order.extendLastRun(
+          batchRows.getFirst().getFirstRow(),
+          eventCount,
+          labelledCount,
+          Math.toIntExact(resultBytes));
+    } else {
+      order.appendBatch(createEntry());
+    }
+    state.getSubscriptions().addResults(eventCount, resultBytes, limits.getResultSpanBytes());
     isRecordCharged = true;
-    batch.clear();
     batchRanges.clear();
+    batchRows.clear();
+    eventCount = 0;
+    labelledCount = 0;
+    resultBytes = 0;
+  }
+
+  private OrderedBatch.Builder createEntry() {
+    OrderedBatch.Builder entry =
+        OrderedBatch.newBuilder()
+            .setRecord(command.getRecord())
+            .setSinkPair(sinkPair)
+            .setEventCount(eventCount)
+            .setLabelledCount(labelledCount)
+            .setResultBytes(resultBytes);
+    if (eventCount != rowCount) {
+      batchRows.forEach(entry::addAcceptedRows);
+    }
+    return entry;
   }
 }

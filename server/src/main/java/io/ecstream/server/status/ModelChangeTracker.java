@@ -1,5 +1,6 @@
 package io.ecstream.server.status;
 
+import io.ecstream.server.metadata.BatchSpan;
 import io.ecstream.config.EnumNames;
 import io.ecstream.protocol.v1.ChangeKind;
 import io.ecstream.protocol.v1.ModelSummary.Reason;
@@ -22,11 +23,10 @@ final class ModelChangeTracker {
   /** Returns whether the entries that are new since the previous call include a change. */
   boolean scanOrder(BatchOrder order) {
     boolean hasChange = false;
-    long firstBatch = Math.max(scannedBatchCount, order.getCheckpoint().getNextBatch());
-    for (long batch = firstBatch; batch < order.getNextBatch(); batch++) {
-      OrderedBatch entry = order.getBatch(batch);
+    for (BatchSpan span : order.listSpans(scannedBatchCount)) {
+      OrderedBatch entry = span.getFirst();
       if (!entry.hasRecord()) {
-        recordChange(entry.getChangeKind(), batch, entry.getFirstOffset(), 0);
+        recordChange(entry.getChangeKind(), entry.getBatch(), entry.getFirstOffset(), 0);
         hasChange = true;
       }
     }

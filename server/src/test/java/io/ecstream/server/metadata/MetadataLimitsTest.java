@@ -90,10 +90,10 @@ class MetadataLimitsTest {
 
   @Test
   void refusesImportsAtTheLimitOfRetainedBatches() {
-    LongStream.rangeClosed(1, BatchOrder.MAX_RETAINED_BATCHES + 1)
+    LongStream.rangeClosed(1, BatchOrder.MAX_RETAINED_SPANS + 1)
         .forEach(token -> importModel(Coefficients.getDefaultInstance(), token));
 
-    assertThat(driver.state.getOrder().getNextBatch()).isEqualTo(BatchOrder.MAX_RETAINED_BATCHES);
+    assertThat(driver.state.getOrder().getNextBatch()).isEqualTo(BatchOrder.MAX_RETAINED_SPANS);
   }
 
   @Test

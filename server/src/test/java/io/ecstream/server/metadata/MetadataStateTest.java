@@ -102,7 +102,7 @@ class MetadataStateTest {
 
   @Test
   void refusesWhileTooManyMicroBatchesAreRetained() {
-    int limit = BatchOrder.MAX_RETAINED_BATCHES;
+    int limit = BatchOrder.MAX_RETAINED_SPANS;
     for (int index = 0; index <= limit; index++) {
       Command.Builder command = createCommit(index, createRange("a", 1, index * 10L));
       command.getCommitRecordBuilder().setMaxBacklogBytes(Long.MAX_VALUE);

@@ -1,5 +1,17 @@
 package io.ecstream.server.metadata;
 
+import io.ecstream.server.wire.ProducerRange;
+import io.ecstream.server.wire.AddHolder;
+import io.ecstream.server.wire.EntrySkip;
+import io.ecstream.server.wire.MarkedEntries;
+import io.ecstream.server.wire.ClusterDefinition;
+import io.ecstream.server.wire.MetadataSnapshot;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.ecstream.server.runtime.ClusterVersion;
+import java.util.function.Consumer;
+import java.util.Collections;
+import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -71,13 +83,118 @@ final class RunCommitTest {
     assertThat(driver.state.isRecordObsolete(RECORD.getId())).isTrue();
   }
 
+  @Test
+  void keepsTheEntriesOfEarlierVersionsInFewerSpans() {
+    MetadataDriver current = createDriver(ClusterVersion.V5);
+    MetadataDriver earlier = createDriver(ClusterVersion.V5 - 1);
+    SplittableRandom random = new SplittableRandom(1);
+    int maxSavedCount = 0;
+    for (int step = 0; step < 300; step++) {
+      Consumer<MetadataDriver> change = drawChange(random, current.state, step);
+      change.accept(current);
+      change.accept(earlier);
+
+      BatchOrder order = current.state.getOrder();
+      BatchOrder expected = earlier.state.getOrder();
+      assertThat(listRetainedBatches(order)).isEqualTo(listRetainedBatches(expected));
+      assertThat(order.getNextOffset()).isEqualTo(expected.getNextOffset());
+      assertThat(order.getChargedBytes()).isEqualTo(expected.getChargedBytes());
+      assertThat(order.getHolderAdditionCount()).isEqualTo(expected.getHolderAdditionCount());
+      assertThat(earlier.state.toSnapshot().getBatchesList()).isEqualTo(listRetainedBatches(expected));
+      assertThat(MetadataState.fromSnapshot(current.state.toSnapshot()).getOrder().getUsedFraction())
+          .isEqualTo(order.getUsedFraction());
+      maxSavedCount = Math.max(maxSavedCount, expected.getSpanCount() - order.getSpanCount());
+    }
+    assertThat(maxSavedCount).isGreaterThan(50);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 100000", "5, 1000000"})
+  void limitsTheRetainedMicroBatches(int clusterVersion, long expectedCount) {
+    MetadataDriver tested = createDriver(clusterVersion);
+    for (int index = 0; index <= expectedCount / 1000; index++) {
+      CommitRecord.Builder commit = createCommit(index, /* maxBatchEvents= */ 1);
+      for (int row = 0; row < 1000; row++) {
+        commit.addRanges(MetadataDriver.createRange("a", 1, 1000L * index + row, 0));
+      }
+      tested.applyCommand(Command.newBuilder().setCommitRecord(commit));
+    }
+
+    assertThat(tested.state.getOrder().getNextBatch()).isEqualTo(expectedCount);
+    assertThat(tested.state.toSnapshot().getSerializedSize()).isLessThan(20 << 20);
+  }
+
+  private static MetadataDriver createDriver(int clusterVersion) {
+    MetadataDriver created = new MetadataDriver();
+    created.state =
+        MetadataState.fromSnapshot(
+            MetadataSnapshot.newBuilder()
+                .setDefinition(ClusterDefinition.newBuilder().setFormatVersion(clusterVersion))
+                .build());
+    created.openProducer("a", 0);
+    return created;
+  }
+
+  private static Consumer<MetadataDriver> drawChange(
+      SplittableRandom random, MetadataState state, int step) {
+    BatchOrder order = state.getOrder();
+    long batch = order.getCheckpoint().getNextBatch() + random.nextInt(order.getRetainedCount() + 1);
+    long endBatch = Math.min(order.getNextBatch(), batch + random.nextInt(8));
+    long offset =
+        batch < order.getNextBatch() ? order.getBatch(batch).getFirstOffset() : order.getNextOffset();
+    Checkpoint checkpoint = Checkpoint.newBuilder().setNextBatch(batch).setNextOffset(offset).build();
+    MarkedEntries marked =
+        MarkedEntries.newBuilder()
+            .setFirstBatch(batch)
+            .setEndBatch(endBatch)
+            .setSkip(EntrySkip.getDefaultInstance())
+            .build();
+    AddHolder addition =
+        AddHolder.newBuilder().addExpectedHolderIds("node").setEndBatch(batch).build();
+    Command.Builder commit = drawCommit(random, state, step);
+    return switch (random.nextInt(10)) {
+      case 0 -> tested -> tested.state.getOrder().advanceCheckpoint(checkpoint);
+      case 1 -> tested -> tested.state.getOrder().markEntries(marked);
+      case 2 -> tested -> tested.state.getOrder().addHolder("other", addition);
+      case 3 -> MetadataDriver::restoreFromSnapshot;
+      default -> tested -> tested.applyCommand(commit);
+    };
+  }
+
+  /** A tenth of the ranges are repeated, and so rejected. */
+  private static Command.Builder drawCommit(SplittableRandom random, MetadataState state, int index) {
+    CommitRecord.Builder commit = createCommit(index, /* maxBatchEvents= */ 10);
+    long sequence = state.getProducers().getCommittedSequence("a");
+    for (int count = 1 + random.nextInt(40); count > 0; count--) {
+      ProducerRange range =
+          MetadataDriver.createRange("a", 1, sequence, 0).toBuilder()
+              .setEventCount(1 + random.nextInt(10))
+              .setLabelledCount(random.nextInt(2))
+              .setResultBytes(random.nextInt(1000))
+              .build();
+      commit.addAllRanges(Collections.nCopies(random.nextInt(10) == 0 ? 2 : 1, range));
+      sequence += range.getEventCount();
+    }
+    return Command.newBuilder().setCommitRecord(commit);
+  }
+
+  private static CommitRecord.Builder createCommit(int index, int maxBatchEvents) {
+    return CommitRecord.newBuilder()
+        .setRecord(
+            RECORD.toBuilder().setId(RECORD.getId().toBuilder().setIndex(index)).addHolderIds("node"))
+        .setMaxBacklogBytes(Long.MAX_VALUE)
+        .setMaxBatchEvents(maxBatchEvents);
+  }
+
+  private static List<OrderedBatch> listRetainedBatches(BatchOrder order) {
+    return LongStream.range(order.getCheckpoint().getNextBatch(), order.getNextBatch())
+        .mapToObj(order::getBatch)
+        .toList();
+  }
+
   /** Each request is its first sequence and its number of events. */
   private void commitRun(int maxBatchEvents, int[][] requests) {
-    CommitRecord.Builder commit =
-        CommitRecord.newBuilder()
-            .setRecord(RECORD)
-            .setMaxBacklogBytes(Long.MAX_VALUE)
-            .setMaxBatchEvents(maxBatchEvents);
+    CommitRecord.Builder commit = createCommit(1, maxBatchEvents);
     for (int[] request : requests) {
       commit.addRanges(
           MetadataDriver.createRange("a", 1, request[0], 0).toBuilder().setEventCount(request[1]));
@@ -86,8 +203,7 @@ final class RunCommitTest {
   }
 
   private List<OrderedBatch> listBatches() {
-    BatchOrder order = driver.state.getOrder();
-    return LongStream.range(0, order.getNextBatch()).mapToObj(order::getBatch).toList();
+    return listRetainedBatches(driver.state.getOrder());
   }
 
   private static RowRange createRows(int firstRow, int rowCount) {
