@@ -1,18 +1,17 @@
 package io.ecstream.server.holder;
 
-import io.ecstream.server.metadata.BatchSpan;
 import static io.ecstream.server.runtime.Timeouts.LIVENESS_TIMEOUT_NANOS;
 
 import com.google.common.collect.Maps;
 import io.ecstream.protocol.v1.Member;
 import io.ecstream.server.membership.ClusterView;
 import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.metadata.BatchSpan;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.metadata.SinkPairTable;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.wire.CopyReport;
-import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.SinkPairState;
 import io.micrometer.core.instrument.Gauge;
 import java.util.ArrayDeque;

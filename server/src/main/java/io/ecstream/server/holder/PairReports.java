@@ -1,7 +1,7 @@
 package io.ecstream.server.holder;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static io.ecstream.server.runtime.Timeouts.SINK_PROGRESS_TIMEOUT_NANOS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.ecstream.server.wire.SinkProgress;
 import java.util.ArrayList;

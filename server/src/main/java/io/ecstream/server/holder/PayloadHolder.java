@@ -1,10 +1,10 @@
 package io.ecstream.server.holder;
 
-import io.ecstream.server.metadata.BatchSpan;
 import static io.ecstream.server.runtime.Timeouts.PAYLOAD_RECLAIM_INTERVAL_NANOS;
 
 import io.ecstream.server.metadata.BacklogCharge;
 import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.metadata.BatchSpan;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.runtime.Checksums;
 import io.ecstream.server.runtime.Environment;
@@ -12,7 +12,6 @@ import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.storage.RecordLog;
 import io.ecstream.server.wire.CopyReport;
 import io.ecstream.server.wire.NodeMessage;
-import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.RecordId;
 import io.ecstream.server.wire.RecordReference;
 import io.ecstream.server.wire.StoreOutcome;

@@ -1,7 +1,7 @@
 package io.ecstream.server.holder;
 
-import io.ecstream.server.metadata.BatchSpan;
 import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.metadata.BatchSpan;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.runtime.Network;
 import io.ecstream.server.wire.BatchRange;

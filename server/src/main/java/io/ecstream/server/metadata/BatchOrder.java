@@ -1,10 +1,7 @@
 package io.ecstream.server.metadata;
 
-import java.util.Objects;
-import java.util.Collections;
-import java.util.Arrays;
-import com.google.common.collect.Lists;
 import com.google.common.base.Preconditions;
+import com.google.common.collect.Lists;
 import io.ecstream.protocol.v1.ChangeKind;
 import io.ecstream.server.wire.AddHolder;
 import io.ecstream.server.wire.Checkpoint;
@@ -15,9 +12,12 @@ import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.RecordId;
 import io.ecstream.server.wire.RecordReference;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The total order of micro-batches and changes, from the cluster's checkpoint on. */
@@ -90,11 +90,13 @@ public final class BatchOrder {
   }
 
   /**
-   * Returns the spans that have a retained entry from {@code firstBatch} on. The list is valid until
-   * the order changes.
+   * Returns the spans that have a retained entry from {@code firstBatch} on. The list is valid
+   * until the order changes.
    */
   public List<BatchSpan> listSpans(long firstBatch) {
-    return firstBatch >= getNextBatch() ? List.of() : Collections.unmodifiableList(spans.subList(findSpanIndex(firstBatch), spans.size()));
+    return firstBatch >= getNextBatch()
+        ? List.of()
+        : Collections.unmodifiableList(spans.subList(findSpanIndex(firstBatch), spans.size()));
   }
 
   /** Returns the record if it is committed and not yet released. */
@@ -116,7 +118,9 @@ public final class BatchOrder {
   /** Returns the used fraction of the limit on spans, entries or row ranges that is nearest. */
   public double getUsedFraction() {
     return Math.max(
-        Math.max((double) spans.size() / MAX_RETAINED_SPANS, (double) getRetainedCount() / MAX_RETAINED_BATCHES),
+        Math.max(
+            (double) spans.size() / MAX_RETAINED_SPANS,
+            (double) getRetainedCount() / MAX_RETAINED_BATCHES),
         (double) rowRangeCount / LimitSets.MAX_ROW_RANGES);
   }
 
@@ -279,6 +283,11 @@ public final class BatchOrder {
     OrderedBatch first = spans.get(spanIndex).getFirst();
     return !first.hasRecord()
         || spanIndex + 1 == spans.size()
-        || !spans.get(spanIndex + 1).getFirst().getRecord().getId().equals(first.getRecord().getId());
+        || !spans
+            .get(spanIndex + 1)
+            .getFirst()
+            .getRecord()
+            .getId()
+            .equals(first.getRecord().getId());
   }
 }

@@ -4,7 +4,8 @@ import com.google.common.base.Preconditions;
 import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.RowRange;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
@@ -25,11 +26,15 @@ public final class BatchSpan {
   private static final int BYTES_PER_BATCH = 16;
   private static final int MIN_CAPACITY_BYTES = 16 * BYTES_PER_BATCH;
   private static final byte[] NO_BATCHES = {};
+  private static final VarHandle INT_VIEW =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final OrderedBatch first;
 
-  /** Its position is the end of the micro-batches. No value before that ever changes. */
-  private ByteBuffer following;
+  /** No value below {@code followingByteCount} ever changes. */
+  private byte[] following;
+
+  private int followingByteCount;
 
   BatchSpan(OrderedBatch first) {
     this(first, NO_BATCHES);
@@ -37,7 +42,8 @@ public final class BatchSpan {
 
   private BatchSpan(OrderedBatch first, byte[] followingBytes) {
     this.first = first;
-    following = wrapBytes(followingBytes, followingBytes.length);
+    following = followingBytes;
+    followingByteCount = followingBytes.length;
   }
 
   static BatchSpan fromMessage(OrderedBatch message) {
@@ -50,11 +56,10 @@ public final class BatchSpan {
   }
 
   OrderedBatch toMessage() {
-    return following.position() == 0
+    return followingByteCount == 0
         ? first
         : first.toBuilder()
-            .setFollowingBatches(
-                UnsafeByteOperations.unsafeWrap(following.array(), 0, following.position()))
+            .setFollowingBatches(UnsafeByteOperations.unsafeWrap(following, 0, followingByteCount))
             .build();
   }
 
@@ -72,7 +77,7 @@ public final class BatchSpan {
   }
 
   int getBatchCount() {
-    return 1 + following.position() / BYTES_PER_BATCH;
+    return 1 + followingByteCount / BYTES_PER_BATCH;
   }
 
   OrderedBatch createBatch(long batchNumber) {
@@ -98,18 +103,23 @@ public final class BatchSpan {
 
   void appendBatch(int firstRow, int eventCount, int labelledCount, int resultBytes) {
     int endEventCount = Math.addExact(countEvents(getBatchCount()), eventCount);
-    if (!following.hasRemaining()) {
-      int capacityBytes = Math.max(MIN_CAPACITY_BYTES, 2 * following.capacity());
-      following = wrapBytes(Arrays.copyOf(following.array(), capacityBytes), following.position());
+    if (followingByteCount == following.length) {
+      following = Arrays.copyOf(following, Math.max(MIN_CAPACITY_BYTES, 2 * following.length));
     }
-    following.putInt(firstRow).putInt(endEventCount).putInt(labelledCount).putInt(resultBytes);
+    INT_VIEW.set(following, followingByteCount + FIRST_ROW_POSITION, firstRow);
+    INT_VIEW.set(following, followingByteCount + END_EVENT_COUNT_POSITION, endEventCount);
+    INT_VIEW.set(following, followingByteCount + LABELLED_COUNT_POSITION, labelledCount);
+    INT_VIEW.set(following, followingByteCount + RESULT_BYTES_POSITION, resultBytes);
+    followingByteCount += BYTES_PER_BATCH;
   }
 
   /** Returns the entries from {@code firstBatch} up to, but excluding, {@code endBatch}. */
   BatchSpan createSubspan(long firstBatch, long endBatch) {
     BatchSpan subspan = new BatchSpan(createBatch(firstBatch));
     int endIndex = Math.toIntExact(endBatch - first.getBatch());
-    for (int index = Math.toIntExact(firstBatch - first.getBatch()) + 1; index < endIndex; index++) {
+    for (int index = Math.toIntExact(firstBatch - first.getBatch()) + 1;
+        index < endIndex;
+        index++) {
       subspan.appendBatch(
           readValue(index, FIRST_ROW_POSITION),
           countEvents(index + 1) - countEvents(index),
@@ -121,7 +131,7 @@ public final class BatchSpan {
 
   /** {@code newFirst} may differ only in the fields that all entries share, and in its labels. */
   BatchSpan withFirst(OrderedBatch newFirst) {
-    return new BatchSpan(newFirst, Arrays.copyOf(following.array(), following.position()));
+    return new BatchSpan(newFirst, Arrays.copyOf(following, followingByteCount));
   }
 
   /** Returns the events of the first {@code batchCount} entries, of which there is at least one. */
@@ -132,10 +142,6 @@ public final class BatchSpan {
   }
 
   private int readValue(int batchIndex, int valuePosition) {
-    return following.getInt((batchIndex - 1) * BYTES_PER_BATCH + valuePosition);
-  }
-
-  private static ByteBuffer wrapBytes(byte[] bytes, int position) {
-    return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).position(position);
+    return (int) INT_VIEW.get(following, (batchIndex - 1) * BYTES_PER_BATCH + valuePosition);
   }
 }

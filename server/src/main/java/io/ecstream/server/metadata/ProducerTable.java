@@ -198,8 +198,7 @@ public final class ProducerTable {
         && producer.getCommittedSequence() == update.getCommittedSequence()
         && Long.compareUnsigned(updateNumber, producer.getCursorUpdateNumber()) >= 0) {
       Optional<String> refusalReason =
-          registry.findCursorRefusalReason(
-              producer, update.getCursor().size(), limits);
+          registry.findCursorRefusalReason(producer, update.getCursor().size(), limits);
       if (refusalReason.isPresent()) {
         return LimitSets.createRefusal(refusalReason.get());
       }

@@ -1,9 +1,8 @@
 package io.ecstream.server.metadata;
 
-import io.ecstream.server.runtime.ClusterVersion;
-import java.util.function.Supplier;
 import com.google.common.collect.Lists;
 import io.ecstream.protocol.v1.ProduceResponse;
+import io.ecstream.server.runtime.ClusterVersion;
 import io.ecstream.server.wire.CommitRecord;
 import io.ecstream.server.wire.MetadataLimits;
 import io.ecstream.server.wire.OrderedBatch;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** The rule by which the rows of a committed run enter the order, as micro-batches. */
 final class RunCommit {
@@ -121,10 +121,7 @@ final class RunCommit {
     state
         .getProducerCharges()
         .chargeBatch(
-            order.getNextOffset(),
-            batchRanges,
-            command.getRecord().getPayloadBytes(),
-            rowCount);
+            order.getNextOffset(), batchRanges, command.getRecord().getPayloadBytes(), rowCount);
     // The number of spans is limited, so each micro-batch of an earlier version must start one.
     if (isRecordCharged
         && batchRows.size() == 1

@@ -14,7 +14,8 @@ import java.util.function.Supplier;
  * Sends a sink's {@link SinkProgress} to one group of nodes. A report is due
  *
  * <ul>
- *   <li>at once, if the suspected nodes have changed, or the order has used half of the last window;
+ *   <li>at once, if the suspected nodes have changed, or the order has used half of the last
+ *       window;
  *   <li>after the group's interval, if the sink has work or the report has changed; and
  *   <li>otherwise after the idle interval.
  * </ul>
@@ -39,7 +40,9 @@ final class ProgressSender {
     this.listReceiverIds = listReceiverIds;
   }
 
-  /** The sources' credit covers a time that grows with their number, up to six, and so does this. */
+  /**
+   * The sources' credit covers a time that grows with their number, up to six, and so does this.
+   */
   void scaleInterval(int sourceCount) {
     busyIntervalNanos = SINK_PROGRESS_INTERVAL_NANOS * Math.clamp(sourceCount / 2, 1, 3);
   }
@@ -52,7 +55,8 @@ final class ProgressSender {
     // The call that is nearest to the end of the interval sends the report.
     if (nowNanos - lastSendNanos >= intervalNanos - SINK_PROGRESS_INTERVAL_NANOS / 2
         || !report.getSuspectedIdsList().equals(lastReport.getSuspectedIdsList())
-        || (!isIdle && 2 * (endBatch - lastReport.getNextBatch()) > lastReport.getWindowBatches())) {
+        || (!isIdle
+            && 2 * (endBatch - lastReport.getNextBatch()) > lastReport.getWindowBatches())) {
       sendReport(report, isIdle, nowNanos);
     }
   }

@@ -1,6 +1,5 @@
 package io.ecstream.server.sink;
 
-import java.util.ArrayList;
 import static io.ecstream.server.runtime.Timeouts.BUSY_POLL_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.SINK_PROGRESS_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.SINK_STALL_TIMEOUT_NANOS;
@@ -24,12 +23,12 @@ import io.ecstream.server.wire.SavedModel;
 import io.ecstream.server.wire.SinkProgress;
 import io.ecstream.server.wire.SurveyAnswer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Advances this sink's checkpoint, and reports it to the holders. Both sinks of a pair decode its

@@ -1,10 +1,10 @@
 package io.ecstream.server.status;
 
-import io.ecstream.server.metadata.BatchSpan;
 import io.ecstream.config.EnumNames;
 import io.ecstream.protocol.v1.ChangeKind;
 import io.ecstream.protocol.v1.ModelSummary.Reason;
 import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.metadata.BatchSpan;
 import io.ecstream.server.status.ClusterStatus.ModelChange;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.OrderedBatch;

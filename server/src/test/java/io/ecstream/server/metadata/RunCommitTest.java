@@ -1,31 +1,31 @@
 package io.ecstream.server.metadata;
 
-import io.ecstream.server.wire.ProducerRange;
-import io.ecstream.server.wire.AddHolder;
-import io.ecstream.server.wire.EntrySkip;
-import io.ecstream.server.wire.MarkedEntries;
-import io.ecstream.server.wire.ClusterDefinition;
-import io.ecstream.server.wire.MetadataSnapshot;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.ecstream.server.runtime.ClusterVersion;
-import java.util.function.Consumer;
-import java.util.Collections;
-import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.ecstream.server.runtime.ClusterVersion;
+import io.ecstream.server.wire.AddHolder;
 import io.ecstream.server.wire.Checkpoint;
+import io.ecstream.server.wire.ClusterDefinition;
 import io.ecstream.server.wire.Command;
 import io.ecstream.server.wire.CommitRecord;
+import io.ecstream.server.wire.EntrySkip;
+import io.ecstream.server.wire.MarkedEntries;
+import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.OrderedBatch;
+import io.ecstream.server.wire.ProducerRange;
 import io.ecstream.server.wire.RecordId;
 import io.ecstream.server.wire.RecordReference;
 import io.ecstream.server.wire.RowRange;
+import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class RunCommitTest {
   private static final RecordReference RECORD =
@@ -100,8 +100,10 @@ final class RunCommitTest {
       assertThat(order.getNextOffset()).isEqualTo(expected.getNextOffset());
       assertThat(order.getChargedBytes()).isEqualTo(expected.getChargedBytes());
       assertThat(order.getHolderAdditionCount()).isEqualTo(expected.getHolderAdditionCount());
-      assertThat(earlier.state.toSnapshot().getBatchesList()).isEqualTo(listRetainedBatches(expected));
-      assertThat(MetadataState.fromSnapshot(current.state.toSnapshot()).getOrder().getUsedFraction())
+      assertThat(earlier.state.toSnapshot().getBatchesList())
+          .isEqualTo(listRetainedBatches(expected));
+      assertThat(
+              MetadataState.fromSnapshot(current.state.toSnapshot()).getOrder().getUsedFraction())
           .isEqualTo(order.getUsedFraction());
       maxSavedCount = Math.max(maxSavedCount, expected.getSpanCount() - order.getSpanCount());
     }
@@ -138,11 +140,15 @@ final class RunCommitTest {
   private static Consumer<MetadataDriver> drawChange(
       SplittableRandom random, MetadataState state, int step) {
     BatchOrder order = state.getOrder();
-    long batch = order.getCheckpoint().getNextBatch() + random.nextInt(order.getRetainedCount() + 1);
+    long batch =
+        order.getCheckpoint().getNextBatch() + random.nextInt(order.getRetainedCount() + 1);
     long endBatch = Math.min(order.getNextBatch(), batch + random.nextInt(8));
     long offset =
-        batch < order.getNextBatch() ? order.getBatch(batch).getFirstOffset() : order.getNextOffset();
-    Checkpoint checkpoint = Checkpoint.newBuilder().setNextBatch(batch).setNextOffset(offset).build();
+        batch < order.getNextBatch()
+            ? order.getBatch(batch).getFirstOffset()
+            : order.getNextOffset();
+    Checkpoint checkpoint =
+        Checkpoint.newBuilder().setNextBatch(batch).setNextOffset(offset).build();
     MarkedEntries marked =
         MarkedEntries.newBuilder()
             .setFirstBatch(batch)
@@ -162,7 +168,8 @@ final class RunCommitTest {
   }
 
   /** A tenth of the ranges are repeated, and so rejected. */
-  private static Command.Builder drawCommit(SplittableRandom random, MetadataState state, int index) {
+  private static Command.Builder drawCommit(
+      SplittableRandom random, MetadataState state, int index) {
     CommitRecord.Builder commit = createCommit(index, /* maxBatchEvents= */ 10);
     long sequence = state.getProducers().getCommittedSequence("a");
     for (int count = 1 + random.nextInt(40); count > 0; count--) {
@@ -181,7 +188,9 @@ final class RunCommitTest {
   private static CommitRecord.Builder createCommit(int index, int maxBatchEvents) {
     return CommitRecord.newBuilder()
         .setRecord(
-            RECORD.toBuilder().setId(RECORD.getId().toBuilder().setIndex(index)).addHolderIds("node"))
+            RECORD.toBuilder()
+                .setId(RECORD.getId().toBuilder().setIndex(index))
+                .addHolderIds("node"))
         .setMaxBacklogBytes(Long.MAX_VALUE)
         .setMaxBatchEvents(maxBatchEvents);
   }
