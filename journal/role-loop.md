@@ -1,0 +1,71 @@
+# The role's own loop, and what a message costs
+
+## Problem
+
+At 1.5 million events/s, two sources close 200 runs a second, and a run cost the nodes 37 ms of CPU time under the profiler. The profile was flat, and more than half of it
+did not depend on the run's size:
+
+| Activity, ns per event | 1.5 million/s | 3 million/s, saturated |
+| --- | --- | --- |
+| Kernel: wake-ups and scheduling | 566 | 224 |
+| Kernel: TCP | 538 | 345 |
+| Netty and framing | 579 | 280 |
+| Protobuf | 344 | 191 |
+| Executors and `poll()` | 507 | 278 |
+| Copies and zeroing | 163 | 135 |
+| Checksums | 67 | 62 |
+| All | 4,932 | 2,832 |
+
+A message between two data nodes passed four threads: the sending role, an I/O thread, the receiver's I/O thread and its role. Each of them had slept for about a millisecond, and on this
+virtual machine a thread wakes with cold caches and a cold TLB. A wake-up took about 25 us in the kernel, and the code after it ran several times slower than in a loop: Netty's pipeline,
+allocator, promises and task queues took 30 us per message and side. So the cost is the number of wake-ups, times the amount of distinct code that each one runs.
+
+## Method
+
+One 32-core AMD EPYC virtual machine with ext4, of which the cluster and `bench` had 14 cores: 2 sources, 2 sinks, 3 controllers, 10 processors, `freight` rows, label share 0.02, every result checked.
+The other cores ran builds throughout, and the host stole 0.4 to 5.6 cores. With a steal of 3 cores, the old and the new build both fell behind at 1.5 million events/s. So the comparisons are at
+400,000 events/s, which has the same 200 runs a second, and shows the fixed costs alone. Each is one run of 10 s after 30 s of warm-up. Counts of context switches are reliable; times vary by about 15%.
+
+## Design
+
+- `IoLoop` is the role thread. It waits in epoll, with the role's next deadline as the timeout, so no timer is scheduled or cancelled. It reads the ready connections and calls the role at once, runs the
+  queued tasks, polls the role once, and writes once per connection. A heartbeat causes no poll.
+- Netty still dials, accepts, and makes the TLS and the cluster's handshake. `ConnectionTakeover` then removes the socket from Netty's loop. Bytes pass through one direct buffer per thread and one JNI call, without a pipeline,
+  allocator or promise. TLS keeps the engine of the handshake.
+- Any thread may write a connection whose queue is idle. A worker thus serializes its pieces and writes them while they are in its cache, and wakes nobody but the processor.
+- Records, manifests and a source's links to processors stay on two bulk loops, because a prototype with everything on one loop had lost a quarter of its peak rate.
+  Replies are a quarter of those bytes and ten messages a run, so a sink reads them on the role thread.
+- Heartbeats are sent by Netty's thread, in one tick for all connections. A stalled role therefore keeps its connections, as before. Before a connection is closed for inactivity, its own loop reads it once more.
+- `WorkerPool` gives a task to the worker that became idle last. The JDK's pool rotated among four.
+- `Pieces` has parallel lists instead of three nested messages per micro-batch.
+
+RESULTS
+
+## Not built
+
+**Raw frames in pooled direct buffers.** The plan was to read a record once into an aligned buffer, send the same bytes to the disk and the peer, and reuse one checksum; the estimate was 17% at saturation.
+The profile of a saturated cluster, 2,675 ns per event offered, bounds the gain far lower:
+
+| Work that raw frames would remove | ns per event |
+| --- | --- |
+| Allocating and zeroing the arrays of all frames | 23 |
+| Copying into them, and their checksums | 28 |
+| The sender's checksums | 11 |
+| The copy holder's second checksum, and that of the record log | 16 |
+| Copying into the buffer for direct I/O | 16 |
+| Copying into the send buffer, about | 25 |
+
+That is 4.5%, of which the records have 2%, and some of it is the first touch of cold memory, which would move to the next reader. The kernel's part of the same bytes is larger: 69 ns for its two copies, and 61 for
+allocating and zeroing socket pages. In exchange every holder of a payload, piece or reply would need a reference count, and the kernels, which read arrays, a copy of their own. So frames stay heap arrays, and
+each checksum follows the copy that has just cached its bytes.
+
+**Delayed acknowledgements.** Sources and sinks send on one connection and receive on another, so each message was suspected of causing a separate TCP acknowledgement. Those were 0.1% of the CPU time.
+
+**`O_DSYNC`** saves one system call per write, but the thread still sleeps twice, for the write and for the flush.
+
+**The API on the role's loop.** gRPC needs a Netty event loop, and validating requests there would put 70 ns per event on the one thread that cannot be scaled.
+
+## A surprise
+
+Submitting no operations to a registration of Netty's epoll wrapper deletes the socket from epoll, and the next submission fails. A connection that stops reading therefore asks for `EPOLLERR`.
+`NettyNetworkTest`'s stalled role found that.
