@@ -1,5 +1,7 @@
 package io.ecstream.server.api;
 
+import static io.ecstream.server.runtime.Timeouts.BUSY_POLL_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.RUN_INTERVAL_NANOS;
 import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.server.runtime.Environment;
@@ -56,6 +58,9 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
   /** gRPC thread only. */
   private boolean isDiscarding;
 
+  /** When the latest request arrived. gRPC thread only. */
+  private long arrivalNanos;
+
   ProduceRequestObserver(
       Environment environment,
       SourceRole source,
@@ -74,6 +79,7 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
                 observer, RESPONSE_BUFFER_BYTES, () -> environment.execute(this::requestMore)),
             environment::execute);
     call = new ProduceCall(responses, HeartbeatModeInterceptor.IS_ON_DEMAND.get());
+    arrivalNanos = environment.getNanoTime() - RUN_INTERVAL_NANOS;
     observer.disableAutoRequest();
     observer.request(READ_AHEAD_REQUESTS);
     environment.execute(() -> source.registerCall(call));
@@ -102,7 +108,8 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
       return;
     }
     Runnable handler = bundled.isEmpty() ? prepareHandler(request) : prepareBundleHandler(request);
-    environment.execute(
+    environment.executeBy(
+        recordArrival(),
         () -> {
           handler.run();
           byteBudget.release(requestBytes);
@@ -122,6 +129,19 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
   @Override
   public void onCompleted() {
     environment.execute(call::finishInput);
+  }
+
+  /**
+   * Returns the time by which the role must take the request. One that closely follows another
+   * waits for its run anyway, so it can wait for the next poll instead of waking the role thread.
+   */
+  private long recordArrival() {
+    long previousNanos = arrivalNanos;
+    arrivalNanos = environment.getNanoTime();
+    boolean canWait =
+        arrivalNanos - previousNanos < RUN_INTERVAL_NANOS
+            && requestedCount.get() > READ_AHEAD_REQUESTS / 2;
+    return canWait ? arrivalNanos + BUSY_POLL_INTERVAL_NANOS : arrivalNanos;
   }
 
   /** Only the role thread may end the call, and it is behind; until then, nothing is buffered. */
