@@ -2,9 +2,11 @@ package io.ecstream.server.api;
 
 import static io.ecstream.server.runtime.Timeouts.BUSY_POLL_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.RUN_INTERVAL_NANOS;
+
 import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.security.Caller;
 import io.ecstream.server.source.PreparedRequest;
 import io.ecstream.server.source.ProduceCall;
 import io.ecstream.server.source.RequestPreparer;
@@ -40,6 +42,7 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
           "bundled_requests must hold at most %d requests, without bundled_requests of their own"
               .formatted(MAX_BUNDLED_REQUESTS));
 
+  private final Caller caller = Caller.getCurrent();
   private final Environment environment;
   private final SourceRole source;
   private final RequestPreparer preparer;
@@ -96,6 +99,11 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
       endCall(INVALID_BUNDLE);
       return;
     }
+    Status permission = checkProducers(request);
+    if (!permission.isOk()) {
+      endCall(permission);
+      return;
+    }
     int requestBytes = request.getSerializedSize() + (1 + bundled.size()) * REQUEST_OVERHEAD_BYTES;
     if (!byteBudget.tryAcquire(requestBytes)) {
       endCall(OVERLOADED);
@@ -129,6 +137,15 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
   @Override
   public void onCompleted() {
     environment.execute(call::finishInput);
+  }
+
+  /** Returns whether the caller may use the producer ids of {@code first} and of its bundle. */
+  private Status checkProducers(ProduceRequest first) {
+    Status permission = caller.checkProducer(first.getProducerId());
+    for (int index = 0; permission.isOk() && index < first.getBundledRequestsCount(); index++) {
+      permission = caller.checkProducer(first.getBundledRequests(index).getProducerId());
+    }
+    return permission;
   }
 
   /**
