@@ -33,4 +33,4 @@ def hash_text(text: str) -> float:
 def mark_valid_hashes(values: NDArray[np.float64]) -> NDArray[np.bool]:
     """Returns whether each of `values` is one that `hash_text` can return."""
     is_hash = (values >= _MIN_HASH) & (values < _MIN_HASH + 2**32) & (values == np.rint(values))
-    return np.logical_or(is_hash, np.isnan(values))
+    return np.asarray(is_hash | np.isnan(values), np.bool)
