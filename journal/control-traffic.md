@@ -51,6 +51,9 @@ So H = 10 ms leaves the same margin to the timeout of 30 ms as the former 5 ms d
 Two earlier entries left it off ([commit-cost.md](commit-cost.md), [consensus-core.md](consensus-core.md)). With the inlining limit and thresholds of the sources, the controllers took 659 ns per event
 instead of 716, between 27 and 39 s into the load. The compiler itself was still 131 of those, so the steady state is about a quarter lower. A start took 8.6 s instead of 8.1.
 
+It costs CPU time at the start. Three controllers of one cluster, without sources and sinks, used 8.9 CPU seconds with it in their first 12 s, 6.1 without it, and 7.8 with the processors' directives, which
+exclude the JDK's code. Their effect under load was not measured, so controllers do not use them. The time of a first election with the compiler was not measured either.
+
 ## CPU time
 
 Single runs on 14 cores of a machine that other work kept busy, with ext4. The later builds also have the transport's changes, so these are not the gains of this work alone.
