@@ -22,14 +22,14 @@ of data, and under 8+2 another 2.5 of parity limbs. At 3 GHz, for a core whose o
 
 | Stage | Bound | Roofline, ns | Before | After |
 | --- | --- | --- | --- | --- |
-| Processors, data pieces | 3.6 divisions; 17 operations per vector for bounds and products; 0.6 column headers | 35 | 185 | 77 |
-| Processors, parity pieces | 24 operations per vector | 12 | 53 | 30 |
+| Processors, data pieces | 3.6 divisions; 17 operations per vector for bounds and products; 0.6 column headers | 35 | 169 | 77 |
+| Processors, parity pieces | 24 operations per vector | 12 | 48 | 30 |
 | Holder, parity | 3.6 divisions; 43 operations per vector that is not a flag | 30 | 103 | 82 |
 | Gradient, all rows labelled | 3.6 divisions; 10 operations per vector | 22 | 63 | 55 |
 | Sink, two pieces lost | 3 digits, one sigmoid | 8 | 16 | 15 |
 
-The last two columns are the best of three runs in separate JVMs, with the other thread mostly busy. With AVX2, the
-processors' stages took 112 and 42. `gaussian` pieces went from 315 and 48 to 98 and 28. The scalar path, which serves 128-bit hardware, is unchanged within the noise.
+The last two columns are the fastest pass of three runs in separate JVMs, with the other thread mostly busy. With AVX2, the
+processors' stages took 112 and 42. `gaussian` pieces went from 315 and 48 to 98 and 28. The scalar path, which serves 128-bit hardware, took 193 and 48, which is within the noise of the old code.
 
 ## Design
 
@@ -53,6 +53,9 @@ processors' stages took 112 and 42. `gaussian` pieces went from 315 and 48 to 98
 
 In a cluster of 10 processors, one run each at 3 million/s and with only the first two changes of the nodes, the processors' kernels went from 2.6 to 1.7
 times the time of the holders' parity, which had not changed. The second run was overloaded, so its absolute figures say nothing.
+
+On a quiet machine with 400 processors, one run each and together with changes of the transport, the processors went from 820 to 622 ns per event at 6 million/s.
+**At 1.5 million/s they gained nothing: 1,280 and 1,293.** Idle and spare processors are the suspects there, and whether the loss of the cache's profiles makes those more expensive is not measured.
 
 ## What it costs
 
