@@ -12,8 +12,6 @@ import io.ecstream.server.wire.CommitRecord;
  * and so delay no event.
  */
 final class LatencyProber {
-  private static final long PROBE_INTERVAL_NANOS = 250_000_000;
-
   private final Environment environment;
   private final MetadataReplica replica;
   private final RecordReplicator replicator;
@@ -48,7 +46,7 @@ final class LatencyProber {
   }
 
   boolean isProbeDue(long nowNanos) {
-    return pendingCount == 0 && nowNanos - endNanos >= PROBE_INTERVAL_NANOS && weights.needsProbe();
+    return pendingCount == 0 && weights.needsProbe(nowNanos - endNanos);
   }
 
   /** A commit without ranges lets the holders reclaim the record. */

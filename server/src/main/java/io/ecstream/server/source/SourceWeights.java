@@ -40,6 +40,9 @@ final class SourceWeights {
   /** The report of a source that has failed, restarted or left must not stay in force. */
   private static final long REPORT_TIMEOUT_NANOS = 3_000_000_000L;
 
+  private static final long SHEDDING_PROBE_INTERVAL_NANOS = 250_000_000;
+  private static final long REFERENCE_PROBE_INTERVAL_NANOS = 500_000_000;
+
   private record Report(LoadReport figures, int payloadBytes, long timeNanos) {}
 
   private final String sourceId;
@@ -49,7 +52,7 @@ final class SourceWeights {
   private double weight = FULL_WEIGHT;
   private int publishedWeight = FULL_WEIGHT;
   private boolean isClusterBusy;
-  private boolean hasSlowerPeer;
+  private boolean mayPeerBeSlow;
   private List<SourceWeight> reducedWeights = List.of();
 
   SourceWeights(String sourceId, LatencyMeter meter) {
@@ -125,13 +128,16 @@ final class SourceWeights {
   }
 
   /**
-   * Returns whether this source must commit even without events: to publish a weight, or because
-   * another source is clearly slower and needs the comparison. Either counts only if other sources
+   * Returns whether this source must commit after {@code idleNanos} without a run: to publish a
+   * weight, or as a reference for a source that may be slow. Either counts only if other sources
    * have committed events since its last commit, so that an idle cluster has no probes.
    */
-  boolean needsProbe() {
+  boolean needsProbe(long idleNanos) {
+    boolean isShedding = Math.min(publishedWeight, getOwnWeight()) < FULL_WEIGHT;
     return isClusterBusy
-        && (Math.min(publishedWeight, getOwnWeight()) < FULL_WEIGHT || hasSlowerPeer);
+        && (isShedding
+            ? idleNanos >= SHEDDING_PROBE_INTERVAL_NANOS
+            : mayPeerBeSlow && idleNanos >= REFERENCE_PROBE_INTERVAL_NANOS);
   }
 
   /** Returns the median size of the other sources' latest records, or 0 without any. */
@@ -148,9 +154,9 @@ final class SourceWeights {
             .mapToLong(report -> 1_000 * report.figures().getLatencyMicros());
     long[] latenciesNanos =
         LongStream.concat(LongStream.of(latencyNanos), otherLatenciesNanos).sorted().toArray();
-    hasSlowerPeer =
-        (double) latenciesNanos[latenciesNanos.length - 1] > computeLimitNanos(latencyNanos);
-    double limitNanos = computeLimitNanos(latenciesNanos[(latenciesNanos.length - 1) / 3]);
+    mayPeerBeSlow = (double) latenciesNanos[latenciesNanos.length - 1] > MARGIN_NANOS;
+    double limitNanos =
+        MARGIN_NANOS + SLOWDOWN_FACTOR * (double) latenciesNanos[(latenciesNanos.length - 1) / 3];
     double slack = Math.clamp((1 - (double) latencyNanos / limitNanos) / PROPORTIONAL_RANGE, -1, 1);
     double maxChange = slack < 0 ? MAX_DECREASE_PER_UPDATE : MAX_INCREASE_PER_UPDATE;
     weight = Math.clamp(weight + slack * maxChange, 0, FULL_WEIGHT);
@@ -160,9 +166,5 @@ final class SourceWeights {
     if (weight < FULL_WEIGHT) {
       weights.add(SourceWeight.newBuilder().setSourceId(sourceId).setWeight(weight).build());
     }
-  }
-
-  private static double computeLimitNanos(long referenceNanos) {
-    return MARGIN_NANOS + SLOWDOWN_FACTOR * (double) referenceNanos;
   }
 }

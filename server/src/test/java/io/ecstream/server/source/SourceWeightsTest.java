@@ -36,7 +36,6 @@ final class SourceWeightsTest {
     runFor(2_000, 100, 10, 100, 100);
 
     assertThat(weights.getOwnWeight()).isEqualTo(100);
-    assertThat(weights.needsProbe()).isFalse();
   }
 
   @Test
@@ -55,19 +54,20 @@ final class SourceWeightsTest {
   void aSlowSourceProbesOnlyAfterEventsOfAnotherSource() {
     runFor(1_000, 100, 10);
     recordCommit("own", 100, 0);
-    assertThat(weights.needsProbe()).isFalse();
+    assertThat(weights.needsProbe(250_000_000)).isFalse();
 
     recordCommit("other", 10, 100);
-    assertThat(weights.needsProbe()).isTrue();
+    assertThat(weights.needsProbe(250_000_000)).isTrue();
   }
 
   @Test
-  void aFastSourceProbesOnlyIfAnotherIsClearlySlower() {
-    runFor(100, 10, 20);
-    assertThat(weights.needsProbe()).isFalse();
+  void aSourceWithFullWeightProbesRarelyAndOnlyIfAnotherMayBeSlow() {
+    runFor(100, 5, 8);
+    assertThat(weights.needsProbe(Long.MAX_VALUE)).isFalse();
 
-    runFor(100, 10, 30);
-    assertThat(weights.needsProbe()).isTrue();
+    runFor(100, 5, 15);
+    assertThat(weights.needsProbe(250_000_000)).isFalse();
+    assertThat(weights.needsProbe(500_000_000)).isTrue();
   }
 
   @Test
