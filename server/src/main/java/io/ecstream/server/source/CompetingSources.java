@@ -13,9 +13,7 @@ final class CompetingSources {
 
   private static final class Load {
     double eventCount;
-
-    /** The calls that wait for credit, and at least 1. */
-    int callCount = 1;
+    int waitingCallCount;
   }
 
   private final String ownId;
@@ -35,6 +33,7 @@ final class CompetingSources {
    *   <li>this source's fraction of the events, because it cannot carry its load with less;
    *   <li>the mean fraction of a waiting call, times this source's waiting calls, so that throttled
    *       producers get equal rates at whichever source. The mean is weighted by events.
+   *       Without a waiting call, it is the mean fraction of a source, which covers a burst.
    * </ul>
    */
   double getCreditFraction() {
@@ -60,7 +59,7 @@ final class CompetingSources {
     loadsBySource.values().forEach(load -> load.eventCount *= decay);
     Load senderLoad = loadsBySource.computeIfAbsent(sourceId, _ -> new Load());
     senderLoad.eventCount += eventCount;
-    senderLoad.callCount = Math.max(1, waitingCallCount);
+    senderLoad.waitingCallCount = waitingCallCount;
     loadsBySource.values().removeIf(load -> load.eventCount < 1);
     creditFraction = loadsBySource.isEmpty() ? 1 : computeFraction();
   }
@@ -72,9 +71,10 @@ final class CompetingSources {
     for (Load load : loadsBySource.values()) {
       sum += load.eventCount;
       squareSum += load.eventCount * load.eventCount;
-      weightedCallSum += load.eventCount * load.callCount;
+      weightedCallSum += load.eventCount * Math.max(1, load.waitingCallCount);
     }
     Load own = loadsBySource.getOrDefault(ownId, new Load());
-    return Math.min(1, Math.max(own.eventCount, own.callCount * squareSum / weightedCallSum) / sum);
+    double callFactor = own.waitingCallCount == 0 ? 1 / sum : own.waitingCallCount / weightedCallSum;
+    return Math.min(1, Math.max(own.eventCount, callFactor * squareSum) / sum);
   }
 }

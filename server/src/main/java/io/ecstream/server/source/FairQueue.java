@@ -36,6 +36,10 @@ final class FairQueue {
   /** Follows {@link #virtualTime} with a lag. No waiting flow has a lower start tag. */
   private double minStartTag;
 
+  /** The bytes of all calls, and the advance of {@link #virtualTime}. Both decay like a share. */
+  private double servedBytes;
+
+  private double shareBytes;
   private long expiryNanos;
   private long nextIndex;
 
@@ -52,8 +56,14 @@ final class FairQueue {
     }
   }
 
+  /**
+   * Returns the recent bytes of all calls, in multiples of what each continuously waiting call got.
+   * So a call that uses half of its share counts as half. Returns 0 if the last removal emptied
+   * the queue, since later requests wait only for the next run.
+   */
   int countWaitingCalls() {
-    return waitingFlows.size();
+    long shareCount = Math.round(servedBytes / Math.max(1, shareBytes));
+    return servedBytes == 0 ? 0 : Math.clamp(shareCount, waitingFlows.size(), flowsByCall.size());
   }
 
   @Nullable PendingRequest findFirst() {
@@ -67,13 +77,18 @@ final class FairQueue {
 
   void removeFirst() {
     Flow flow = waitingFlows.remove();
+    int payloadBytes = flow.entries.remove().request().prepared().getPayloadBytes();
+    servedBytes += payloadBytes;
+    shareBytes += Math.max(0, flow.startTag - virtualTime);
     virtualTime = Math.max(virtualTime, flow.startTag);
-    flow.startTag += flow.entries.remove().request().prepared().getPayloadBytes();
+    flow.startTag += payloadBytes;
     if (!flow.entries.isEmpty()) {
       waitingFlows.add(flow);
     } else if (waitingFlows.isEmpty()) {
       virtualTime = 0;
       minStartTag = 0;
+      servedBytes = 0;
+      shareBytes = 0;
       flowsByCall.clear();
     }
   }
@@ -82,6 +97,8 @@ final class FairQueue {
   void removeIdleCalls(long nowNanos) {
     double decay = StrictMath.exp((double) (expiryNanos - nowNanos) / SHARE_TIME_CONSTANT_NANOS);
     expiryNanos = nowNanos;
+    servedBytes *= decay;
+    shareBytes *= decay;
     minStartTag = applyDecay(minStartTag, decay);
     // applyDecay is monotonic, so the heap stays ordered by startTag.
     waitingFlows.forEach(flow -> flow.startTag = applyDecay(flow.startTag, decay));

@@ -55,6 +55,11 @@ final class LatencyMeter {
   }
 
   long getLatencyNanos() {
-    return (long) (runLatencyNanos + WAITS_PER_EVENT * waitNanos);
+    return (long) runLatencyNanos + getStallLatencyNanos();
+  }
+
+  /** Returns the part of the latency that comes from stalls. */
+  long getStallLatencyNanos() {
+    return (long) (WAITS_PER_EVENT * waitNanos);
   }
 }

@@ -157,9 +157,22 @@ final class SourceWeights {
     mayPeerBeSlow = (double) latenciesNanos[latenciesNanos.length - 1] > MARGIN_NANOS;
     double limitNanos =
         MARGIN_NANOS + SLOWDOWN_FACTOR * (double) latenciesNanos[(latenciesNanos.length - 1) / 3];
-    double slack = Math.clamp((1 - (double) latencyNanos / limitNanos) / PROPORTIONAL_RANGE, -1, 1);
+    long ownNanos = arePeersSaturated() ? meter.getStallLatencyNanos() : latencyNanos;
+    double slack = Math.clamp((1 - (double) ownNanos / limitNanos) / PROPORTIONAL_RANGE, -1, 1);
     double maxChange = slack < 0 ? MAX_DECREASE_PER_UPDATE : MAX_INCREASE_PER_UPDATE;
     weight = Math.clamp(weight + slack * maxChange, 0, FULL_WEIGHT);
+  }
+
+  /**
+   * Returns whether requests wait at most of the other sources. Slow runs are then no reason to
+   * shed load: a flood causes them, and a move would only repeat its requests.
+   */
+  private boolean arePeersSaturated() {
+    long saturatedCount =
+        reportsByOtherSource.values().stream()
+            .filter(report -> report.figures().getWaitingCallCount() > 0)
+            .count();
+    return 2 * saturatedCount > reportsByOtherSource.size();
   }
 
   private static void addIfReduced(List<SourceWeight> weights, String sourceId, int weight) {

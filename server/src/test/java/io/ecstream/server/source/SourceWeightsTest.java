@@ -17,6 +17,7 @@ final class SourceWeightsTest {
   private final LatencyMeter meter = new LatencyMeter(0);
   private final SourceWeights weights = new SourceWeights("own", meter);
   private long nowNanos;
+  private int waitingCallCount;
 
   @Test
   void theWeightFallsGraduallyWhileTheSourceIsSlowAndRisesMoreSlowly() {
@@ -36,6 +37,17 @@ final class SourceWeightsTest {
     runFor(2_000, 100, 10, 100, 100);
 
     assertThat(weights.getOwnWeight()).isEqualTo(100);
+  }
+
+  @Test
+  void slowRunsLowerTheWeightOnlyIfTheOtherSourcesCanTakeMore() {
+    waitingCallCount = 1;
+    runFor(500, 100, 10);
+    assertThat(weights.getOwnWeight()).isEqualTo(100);
+
+    waitingCallCount = 0;
+    runFor(500, 100, 10);
+    assertThat(weights.getOwnWeight()).isZero();
   }
 
   @Test
@@ -101,7 +113,7 @@ final class SourceWeightsTest {
                 RecordReference.newBuilder().setId(RecordId.newBuilder().setSourceId(sourceId)))
             .addRanges(ProducerRange.getDefaultInstance())
             .setReport(
-                LoadReport.newBuilder().setLatencyMicros(1_000 * latencyMillis).setWeight(weight))
+                LoadReport.newBuilder().setLatencyMicros(1_000 * latencyMillis).setWeight(weight).setWaitingCallCount(waitingCallCount))
             .build(),
         nowNanos);
   }
