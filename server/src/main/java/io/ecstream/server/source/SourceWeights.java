@@ -43,6 +43,9 @@ final class SourceWeights {
   private static final long SHEDDING_PROBE_INTERVAL_NANOS = 250_000_000;
   private static final long REFERENCE_PROBE_INTERVAL_NANOS = 500_000_000;
 
+  /** For this many updates after requests had to wait, only stalls lower the weight. */
+  private static final int UPDATES_PER_BACKLOG = 10;
+
   private record Report(LoadReport figures, int payloadBytes, long timeNanos) {}
 
   private final String sourceId;
@@ -51,6 +54,7 @@ final class SourceWeights {
   private final Interval updateInterval = Interval.ofNanos(UPDATE_INTERVAL_NANOS);
   private double weight = FULL_WEIGHT;
   private int publishedWeight = FULL_WEIGHT;
+  private int backlogUpdateCount;
   private boolean isClusterBusy;
   private boolean mayPeerBeSlow;
   private List<SourceWeight> reducedWeights = List.of();
@@ -83,6 +87,9 @@ final class SourceWeights {
     if (senderId.equals(sourceId)) {
       publishedWeight = commit.getReport().getWeight();
       isClusterBusy = false;
+      if (commit.getReport().getWaitingCallCount() > 0) {
+        backlogUpdateCount = UPDATES_PER_BACKLOG;
+      }
     } else {
       reportsByOtherSource.put(
           senderId, new Report(commit.getReport(), commit.getRecord().getPayloadBytes(), nowNanos));
@@ -157,22 +164,12 @@ final class SourceWeights {
     mayPeerBeSlow = (double) latenciesNanos[latenciesNanos.length - 1] > MARGIN_NANOS;
     double limitNanos =
         MARGIN_NANOS + SLOWDOWN_FACTOR * (double) latenciesNanos[(latenciesNanos.length - 1) / 3];
-    long ownNanos = arePeersSaturated() ? meter.getStallLatencyNanos() : latencyNanos;
+    // A flood makes its source's runs slow, and would do the same at any other source.
+    long ownNanos = backlogUpdateCount > 0 ? meter.getStallLatencyNanos() : latencyNanos;
+    backlogUpdateCount = Math.max(0, backlogUpdateCount - 1);
     double slack = Math.clamp((1 - (double) ownNanos / limitNanos) / PROPORTIONAL_RANGE, -1, 1);
     double maxChange = slack < 0 ? MAX_DECREASE_PER_UPDATE : MAX_INCREASE_PER_UPDATE;
     weight = Math.clamp(weight + slack * maxChange, 0, FULL_WEIGHT);
-  }
-
-  /**
-   * Returns whether requests wait at most of the other sources. Slow runs are then no reason to
-   * shed load: a flood causes them, and a move would only repeat its requests.
-   */
-  private boolean arePeersSaturated() {
-    long saturatedCount =
-        reportsByOtherSource.values().stream()
-            .filter(report -> report.figures().getWaitingCallCount() > 0)
-            .count();
-    return 2 * saturatedCount > reportsByOtherSource.size();
   }
 
   private static void addIfReduced(List<SourceWeight> weights, String sourceId, int weight) {

@@ -40,12 +40,12 @@ final class SourceWeightsTest {
   }
 
   @Test
-  void slowRunsLowerTheWeightOnlyIfTheOtherSourcesCanTakeMore() {
+  void slowRunsLowerTheWeightOnlyWithoutAFlood() {
     waitingCallCount = 1;
-    runFor(500, 100, 10);
+    recordCommit("own", 100, 100);
+    runFor(200, 100, 10);
     assertThat(weights.getOwnWeight()).isEqualTo(100);
 
-    waitingCallCount = 0;
     runFor(500, 100, 10);
     assertThat(weights.getOwnWeight()).isZero();
   }
