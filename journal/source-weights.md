@@ -22,8 +22,11 @@ A stall of length d adds d²/2 per second to the mean wait of a random arrival, 
 ## Wrong guesses
 
 - **The median as the reference.** A slow source also delays the one that sends it copies. With three sources, of which one had no producers and so no report, the latencies were 45, 35 and unknown,
-  and the slow one kept a fifth of the load. The reference is now the fastest third, and an idle source probes when another is clearly slower than itself. The slow one then lost all load within a second.
+  and the slow one kept a fifth of the load. The reference is now the fastest third, and an idle source probes too. The slow one then lost all load within about a second.
+- **An idle source need only probe while another is clearly slower than itself.** One late probe raised its own latency from 7 to 20 ms, so it never probed again, and the slow source kept its load. It now probes every 500 ms while any source exceeds the margin of 10 ms.
 - **A slow source as a better copy target than a sink.** With two sources, one of them stuttering, the producers left it, but the median was still 21 ms against 15. It now comes after the sinks.
+- **Shedding helps under a flood.** On a saturated link, the source with more floods is slower, and each move repeats a window of requests. While requests wait in a source's queue, only its stalls now lower its weight.
+  Where the floods queue on the link instead, the weights still move: a quiet producer's worst latency was 78 to 186 ms in nine seeds, against 87 to 166 in four without weights, and up to 394 in earlier variants.
 
 ## Credit
 
@@ -32,6 +35,8 @@ The earlier part remains the minimum, because a purely proportional one let an o
 
 That minimum now counts the source's waiting calls. `FloodTest.burstsOfAQuietProducerDoNotWaitAtTheSource` had passed only because its seeds put at most two of four floods on the quiet producer's source.
 With three there, half of the credit was divided by four, which was less than the quiet producer's rate, and it waited for up to 900 ms. The wrong guess was that the new heartbeats caused this: they only changed the random placement.
+Counting only the calls that wait at that moment gave a source with one flood and the quiet producer a quarter, and still 299 ms. A call now counts by the part of its share that it uses. Seven of eight seeds then stayed
+within 30 ms. In the eighth, the output dipped to 500 events/s, of which a fifth is no more than the quiet producer's rate.
 
 `anOverloadUsesTheCapacityWithoutSpareCpu` turned out to pass by chance: three seeds gave 9,800 to 12,000 events/s without weights and with equal parts, against its limit of 10,000.
 `CreditWindow` averaged the rate over the sink's active time, but took the length of that mean from a latency in wall time, which was six times longer. With both in active time, four seeds deliver 13,700 to 23,500 events/s in

@@ -51,7 +51,6 @@ final class LateResultsTest {
 
   /** The pauses stand for the steal time of shared virtual machines. */
   @Test
-  @ExpectedFailure("every result waits for the slowest source")
   void resultsAreOnTimeWhileHalfOfEightSourcesPauseBriefly() {
     for (long seed = 1; seed <= SEED_COUNT; seed++) {
       ScaledCluster run = startLoadedCluster(seed, 8, 1, 4_000_000);
