@@ -32,8 +32,8 @@ final class CompetingSources {
    * <ul>
    *   <li>this source's fraction of the events, because it cannot carry its load with less;
    *   <li>the mean fraction of a waiting call, times this source's waiting calls, so that throttled
-   *       producers get equal rates at whichever source. The mean is weighted by events.
-   *       Without a waiting call, it is the mean fraction of a source, which covers a burst.
+   *       producers get equal rates at whichever source. The mean is weighted by events. Without a
+   *       waiting call, it is the mean fraction of a source, which covers a burst.
    * </ul>
    */
   double getCreditFraction() {
@@ -74,7 +74,8 @@ final class CompetingSources {
       weightedCallSum += load.eventCount * Math.max(1, load.waitingCallCount);
     }
     Load own = loadsBySource.getOrDefault(ownId, new Load());
-    double callFactor = own.waitingCallCount == 0 ? 1 / sum : own.waitingCallCount / weightedCallSum;
+    double callFactor =
+        own.waitingCallCount == 0 ? 1 / sum : own.waitingCallCount / weightedCallSum;
     return Math.min(1, Math.max(own.eventCount, callFactor * squareSum) / sum);
   }
 }

@@ -58,8 +58,8 @@ final class FairQueue {
 
   /**
    * Returns the recent bytes of all calls, in multiples of what each continuously waiting call got.
-   * So a call that uses half of its share counts as half. Returns 0 if the last removal emptied
-   * the queue, since later requests wait only for the next run.
+   * So a call that uses half of its share counts as half. Returns 0 if the last removal emptied the
+   * queue, since later requests wait only for the next run.
    */
   int countWaitingCalls() {
     long shareCount = Math.round(servedBytes / Math.max(1, shareBytes));

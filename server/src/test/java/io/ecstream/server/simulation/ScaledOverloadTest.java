@@ -25,7 +25,9 @@ final class ScaledOverloadTest {
 
   /** Proposals wait in one queue with the copies and the pieces, as in a router. */
   @Test
-  @ExpectedFailure(value = "an overload lowers the output if it delays the sources' proposals", isDeterministic = false)
+  @ExpectedFailure(
+      value = "an overload lowers the output if it delays the sources' proposals",
+      isDeterministic = false)
   void anOverloadDoesNotLowerTheOutputOnLinksWithASharedQueue() {
     ScaledCluster run = new ScaledCluster(1, 4, DELAY_MILLIS, Link.PROCESSOR_OUTPUT, 400_000_000);
     for (String sourceId : run.cluster.config.getNodeIds(NodeRole.SOURCE)) {

@@ -113,7 +113,10 @@ final class SourceWeightsTest {
                 RecordReference.newBuilder().setId(RecordId.newBuilder().setSourceId(sourceId)))
             .addRanges(ProducerRange.getDefaultInstance())
             .setReport(
-                LoadReport.newBuilder().setLatencyMicros(1_000 * latencyMillis).setWeight(weight).setWaitingCallCount(waitingCallCount))
+                LoadReport.newBuilder()
+                    .setLatencyMicros(1_000 * latencyMillis)
+                    .setWeight(weight)
+                    .setWaitingCallCount(waitingCallCount))
             .build(),
         nowNanos);
   }
