@@ -21,12 +21,14 @@ A stall of length d adds d²/2 per second to the mean wait of a random arrival, 
 
 ## Wrong guesses
 
-- **The median as the reference.** A slow source also delays the one that sends it copies. With three sources, of which one had no producers and so no report, the latencies were 45, 35 and unknown,
-  and the slow one kept a fifth of the load. The reference is now the fastest third, and an idle source probes too. The slow one then lost all load within about a second.
-- **An idle source need only probe while another is clearly slower than itself.** One late probe raised its own latency from 7 to 20 ms, so it never probed again, and the slow source kept its load. It now probes every 500 ms while any source exceeds the margin of 10 ms.
+- **The time from a run's close to its commit is the source's latency.** It includes the second copy, so a slow source makes its neighbour slow too. With three sources, one with a slow disk and one without producers, the latencies were 45, 35 and unknown,
+  and the slow one kept a fifth of the load. Comparing with the fastest third instead of the median, and probes by the idle source, helped in some runs. In others the neighbour was marked first, and the third source then sent its copies to the slow one.
+  Floods on a saturated link also moved the weights, and a quiet producer then waited up to 394 ms. The latency now has only the source's own sync, its commit and its stalls: 36 to 59 ms against 6 and 6, and the slow source has no load after 0.8 s.
+  The price is that a slow link of a source is left to the hedges.
+- **An idle source need only probe while another is clearly slower than itself.** One late probe raised its own latency from 7 to 20 ms, and it never probed again. It now probes every 500 ms while any source exceeds the margin of 10 ms.
 - **A slow source as a better copy target than a sink.** With two sources, one of them stuttering, the producers left it, but the median was still 21 ms against 15. It now comes after the sinks.
-- **Shedding helps under a flood.** On a saturated link, the source with more floods is slower, and each move repeats a window of requests. While requests wait in a source's queue, only its stalls now lower its weight.
-  Where the floods queue on the link instead, the weights still move: a quiet producer's worst latency was 78 to 186 ms in nine seeds, against 87 to 166 in four without weights, and up to 394 in earlier variants.
+
+While requests wait in a source's queue, only its stalls lower its weight. A flood would make any other source as slow, and each move repeats a window of requests.
 
 ## Credit
 

@@ -1,8 +1,9 @@
 package io.ecstream.server.source;
 
 /**
- * Estimates the latency that this source adds to an event: the recent time from the close of a run
- * to its commit, plus the expected waits for the role thread.
+ * Estimates the latency that this source's machine adds to an event: the recent times of a sync on
+ * its own disk and of a commit, plus the expected waits for the role thread. The second copy does
+ * not count, or a slow node would make every source that sends it copies seem slow too.
  *
  * <p>Those waits are measured by the delay of the polls. A few probes would miss most stalls of a
  * machine, and an event also waits for its source before its run closes and after its commit.
@@ -21,9 +22,22 @@ final class LatencyMeter {
   /** How often an event needs the role thread, from its arrival to the end of its dispatch. */
   private static final int WAITS_PER_EVENT = 8;
 
-  private boolean hasSample;
-  private double runLatencyNanos;
-  private long sampleNanos;
+  private static final class Mean {
+    private boolean hasSample;
+    private double valueNanos;
+    private long sampleNanos;
+
+    void addSample(long latencyNanos, long nowNanos) {
+      double gain = (double) (nowNanos - sampleNanos) / RUN_TIME_CONSTANT_NANOS;
+      valueNanos +=
+          (hasSample ? Math.min(MAX_SAMPLE_GAIN, gain) : 1) * ((double) latencyNanos - valueNanos);
+      sampleNanos = nowNanos;
+      hasSample = true;
+    }
+  }
+
+  private final Mean syncs = new Mean();
+  private final Mean commits = new Mean();
 
   /** The mean time from a random moment to the end of the stall in which it lies, if any. */
   private double waitNanos;
@@ -34,14 +48,12 @@ final class LatencyMeter {
     pollNanos = nowNanos;
   }
 
-  void recordRun(long latencyNanos, long nowNanos) {
-    double gain =
-        hasSample
-            ? Math.min(MAX_SAMPLE_GAIN, (double) (nowNanos - sampleNanos) / RUN_TIME_CONSTANT_NANOS)
-            : 1;
-    runLatencyNanos += gain * ((double) latencyNanos - runLatencyNanos);
-    sampleNanos = nowNanos;
-    hasSample = true;
+  void recordLocalSync(long latencyNanos, long nowNanos) {
+    syncs.addSample(latencyNanos, nowNanos);
+  }
+
+  void recordCommit(long latencyNanos, long nowNanos) {
+    commits.addSample(latencyNanos, nowNanos);
   }
 
   /** {@code intervalNanos} is the longest delay that the previous poll has requested. */
@@ -55,7 +67,7 @@ final class LatencyMeter {
   }
 
   long getLatencyNanos() {
-    return (long) runLatencyNanos + getStallLatencyNanos();
+    return (long) (syncs.valueNanos + commits.valueNanos) + getStallLatencyNanos();
   }
 
   /** Returns the part of the latency that comes from stalls. */

@@ -5,11 +5,12 @@ import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.wire.Command;
 import io.ecstream.server.wire.CommitRecord;
+import io.ecstream.server.wire.RecordReference;
 
 /**
- * Times this source's runs. While it has none and {@link SourceWeights#needsProbe}, it stores and
- * commits probes: records of zeros, as large as the other sources' runs, that enter no micro-batch
- * and so delay no event.
+ * Stores and commits probes while this source has no run and {@link SourceWeights#needsProbe}. A
+ * probe is a record of zeros, as large as the other sources' runs, that enters no micro-batch and
+ * so delays no event.
  */
 final class LatencyProber {
   private final Environment environment;
@@ -34,35 +35,37 @@ final class LatencyProber {
     endNanos = environment.getNanoTime();
   }
 
-  /** Returns the action to run when the outcome of the run that starts now is known. */
-  Runnable startTiming() {
-    long startNanos = environment.getNanoTime();
+  void recordRunStart() {
     pendingCount++;
-    return () -> {
-      pendingCount--;
-      endNanos = environment.getNanoTime();
-      meter.recordRun(endNanos - startNanos, endNanos);
-    };
+  }
+
+  void recordRunEnd() {
+    pendingCount--;
+    endNanos = environment.getNanoTime();
   }
 
   boolean isProbeDue(long nowNanos) {
     return pendingCount == 0 && weights.needsProbe(nowNanos - endNanos);
   }
 
-  /** A commit without ranges lets the holders reclaim the record. */
   void sendProbe() {
-    Runnable completion = startTiming();
+    recordRunStart();
     int payloadBytes =
         Math.clamp(weights.getTypicalPayloadBytes(), 1, (int) RunSizer.MIN_FULL_RUN_BYTES);
     replicator.replicateRecord(
-        UnsafeByteOperations.unsafeWrap(new byte[payloadBytes]),
-        record ->
-            replica.submitCommand(
-                Command.newBuilder()
-                    .setCommitRecord(
-                        CommitRecord.newBuilder()
-                            .setRecord(record)
-                            .setReport(weights.createReport())),
-                _ -> completion.run()));
+        UnsafeByteOperations.unsafeWrap(new byte[payloadBytes]), this::commitProbe);
+  }
+
+  /** A commit without ranges lets the holders reclaim the record. */
+  private void commitProbe(RecordReference.Builder record) {
+    long startNanos = environment.getNanoTime();
+    replica.submitCommand(
+        Command.newBuilder()
+            .setCommitRecord(
+                CommitRecord.newBuilder().setRecord(record).setReport(weights.createReport())),
+        _ -> {
+          recordRunEnd();
+          meter.recordCommit(endNanos - startNanos, endNanos);
+        });
   }
 }

@@ -45,6 +45,7 @@ final class RecordReplicator {
 
   private final Environment environment;
   private final NodeServices services;
+  private final LatencyMeter meter;
   private final CopyCandidates candidates;
   private final HedgePolicy policy;
   private final LinkedHashMap<RecordId, PendingRecord> pendingRecords = new LinkedHashMap<>();
@@ -61,7 +62,9 @@ final class RecordReplicator {
       Environment environment,
       ClusterConfig config,
       NodeServices services,
+      LatencyMeter meter,
       Predicate<String> isSlowSource) {
+    this.meter = meter;
     this.environment = environment;
     this.services = services;
     lastFinishNanos = environment.getNanoTime();
@@ -154,6 +157,9 @@ final class RecordReplicator {
         policy.recordSend(node, nowNanos);
       }
       syncTimers.get(node).record(nowNanos - sendNanos, TimeUnit.NANOSECONDS);
+      if (node == LOCAL_INDEX) {
+        meter.recordLocalSync(nowNanos - sendNanos, nowNanos);
+      }
     }
     PendingRecord pending = pendingRecords.get(id);
     if (pending == null || pending.hasHolders()) {

@@ -32,6 +32,7 @@ final class RunCommitter {
   private final Environment environment;
   private final MetadataReplica replica;
   private final RecordReplicator replicator;
+  private final LatencyMeter meter;
   private final Supplier<LoadReport> reports;
   private final IntConsumer syncListener;
   private final StageTimers stages;
@@ -43,11 +44,13 @@ final class RunCommitter {
       ClusterConfig config,
       MetadataReplica replica,
       RecordReplicator replicator,
+      LatencyMeter meter,
       Supplier<LoadReport> reports,
       IntConsumer syncListener) {
     this.environment = environment;
     this.replica = replica;
     this.replicator = replicator;
+    this.meter = meter;
     this.reports = reports;
     this.syncListener = syncListener;
     stages = new StageTimers(environment.getMeterRegistry());
@@ -98,7 +101,9 @@ final class RunCommitter {
     replica.submitCommand(
         Command.newBuilder().setCommitRecord(command),
         outcome -> {
-          stages.recordTime(Stage.COMMIT, environment.getNanoTime() - startNanos, requests.size());
+          long nowNanos = environment.getNanoTime();
+          stages.recordTime(Stage.COMMIT, nowNanos - startNanos, requests.size());
+          meter.recordCommit(nowNanos - startNanos, nowNanos);
           boolean isOrdered =
               replica.getState().getOrder().findRetainedRecord(record.getId()) != null;
           completion.accept(new RunOutcome(outcome, isOrdered));

@@ -76,7 +76,7 @@ public final class SourceRole implements Role {
     weights.registerGauges(environment.getMeterRegistry());
     replica.addProposalListener(
         proposal -> weights.recordProposal(proposal, environment.getNanoTime()));
-    replicator = new RecordReplicator(environment, config, services, weights::isSlow);
+    replicator = new RecordReplicator(environment, config, services, latencyMeter, weights::isSlow);
     prober = new LatencyProber(environment, replica, replicator, latencyMeter, weights);
     resultBackup = new ResultBackup(environment, config, services, storage);
     preparer = new RequestPreparer(replica.getJobs());
@@ -95,6 +95,7 @@ public final class SourceRole implements Role {
             config,
             replica,
             replicator,
+            latencyMeter,
             () -> weights.createReport().setWaitingCallCount(runs.countWaitingCalls()).build(),
             credit::recordSync);
     heartbeats = new HeartbeatSender(environment, services.getView(), runs, weights);
@@ -320,11 +321,11 @@ public final class SourceRole implements Role {
     long admissionNanos =
         requests.stream().mapToLong(PendingRequest::arrivalNanos).min().orElseThrow();
     listener.handleRecordStart(admissionNanos);
-    Runnable stopTiming = prober.startTiming();
+    prober.recordRunStart();
     committer.commitRun(
         requests,
         end -> {
-          stopTiming.run();
+          prober.recordRunEnd();
           int committedCount = answerRequests(requests, end.outcome());
           listener.handleRecordEnd(admissionNanos, end.isOrdered() ? committedCount : 0);
         });

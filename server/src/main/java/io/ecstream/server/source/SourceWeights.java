@@ -20,8 +20,7 @@ import java.util.stream.LongStream;
  *
  * <p>Each source sets its own weight, and publishes it with its latency in its commits, which all
  * sources apply. The weight falls while that latency is clearly above that of the fastest third of
- * the sources, and rises otherwise. The median would not do, because a slow source also delays the
- * one that sends it copies (journal/source-weights.md).
+ * the sources, and rises otherwise. So that third keeps its load (journal/source-weights.md).
  */
 final class SourceWeights {
   private static final int FULL_WEIGHT = 100;

@@ -98,7 +98,7 @@ final class SourceWeightsTest {
   private void runFor(long durationMillis, long ownMillis, long... otherLatenciesMillis) {
     for (long endNanos = nowNanos + durationMillis * 1_000_000; nowNanos < endNanos; ) {
       nowNanos += STEP_NANOS;
-      meter.recordRun(ownMillis * 1_000_000, nowNanos);
+      meter.recordLocalSync(ownMillis * 1_000_000, nowNanos);
       for (int index = 0; index < otherLatenciesMillis.length; index++) {
         recordCommit("other-" + index, otherLatenciesMillis[index], 100);
       }
