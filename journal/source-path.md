@@ -53,7 +53,14 @@ A larger constant would overrun the hedge of a copy on a link of 1 Gbit/s. So `R
 
 These counts are computed from the sizes.
 
-Neither the CPU time nor the latency of the larger runs has been measured apart, because the shared machine could not carry 3.8 million events/s.
+One run each on 14 cores of the shared machine, with 20 processors, 1.3 million `gaussian` events/s and label share 0.02, where about 250 runs a second become 200:
+
+| Size of a full run | Nodes, ns per event | Load generator | Median, ms | p99.9, ms |
+| --- | --- | --- | --- | --- |
+| 1.5 MiB | 5,247 | 1,477 | 28.2 | 84 |
+| `RunSizer` | 4,996 | 1,441 | 30.8 | 85 |
+
+The load generator does the same work in both, so half of the 5% may be noise. That machine could not carry the 3.8 million events/s from which `freight` runs grow.
 
 A dispatch holds 64 micro-batches from 8 processor groups on, so it does not split these runs. A smaller fleet keeps its limit of 32: its window is 75 micro-batches per group, and must hold several dispatches.
 
