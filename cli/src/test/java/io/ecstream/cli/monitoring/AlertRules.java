@@ -21,8 +21,12 @@ final class AlertRules {
   private AlertRules() {}
 
   static Set<String> findMatches(String regex) throws IOException {
+    return findMatches(regex, RULE_FILE);
+  }
+
+  static Set<String> findMatches(String regex, Path file) throws IOException {
     return Pattern.compile(regex)
-        .matcher(Files.readString(RULE_FILE))
+        .matcher(Files.readString(file))
         .results()
         .map(MatchResult::group)
         .collect(Collectors.toSet());

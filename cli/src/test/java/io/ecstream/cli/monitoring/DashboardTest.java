@@ -3,6 +3,7 @@ package io.ecstream.cli.monitoring;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Sets;
 import io.ecstream.bench.measure.MetricsSnapshot;
 import io.ecstream.cli.SmallCluster;
 import io.ecstream.client.AdminClient;
@@ -119,8 +120,12 @@ class DashboardTest {
   void aHealthyClusterHasEveryMetricOfTheRulesAndFiresNoAlert() throws Exception {
     // The squared loss replaces log_loss by rmse in the names. No connector, TLS or category is
     // used here.
+    String regex = "ecstream_(?!kafka_|tls_|feature_unknown_)\\w+";
     List<String> metricNames =
-        AlertRules.findMatches("ecstream_(?!kafka_|tls_|feature_unknown_)\\w+").stream()
+        Sets.union(
+                AlertRules.findMatches(regex),
+                AlertRules.findMatches(regex, Path.of("../deploy/grafana-dashboard.json")))
+            .stream()
             .map(name -> name.replace("rmse", "log_loss"))
             .toList();
     waitUntilAsserted(
