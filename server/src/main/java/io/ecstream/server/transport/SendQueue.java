@@ -44,7 +44,10 @@ final class SendQueue {
   /** The bytes of the frames that the socket has not taken completely. */
   private long passBytes;
 
-  /** Whether the loop holds the claim for the end of its iteration. For the loop's thread. */
+  /**
+   * Whether the loop will write at the end of its iteration. It claims the queue only then, so that
+   * a stalled role blocks no heartbeat. For the loop's thread.
+   */
   private boolean isDeferred;
 
   SendQueue(
@@ -75,12 +78,11 @@ final class SendQueue {
     }
     messages.add(message);
     if (loop.isCurrentThread()) {
-      if (!isDeferred && tryClaim()) {
+      if (previousBytes + frameBytes > MAX_DEFERRED_BYTES) {
+        writeIfIdle();
+      } else if (!isDeferred) {
         isDeferred = true;
         loop.deferWrite(this);
-      }
-      if (previousBytes + frameBytes > MAX_DEFERRED_BYTES) {
-        writeDeferredMessages();
       }
     } else if (tryClaim()) {
       if (IoLoop.isOnAnyLoop()) {
@@ -94,9 +96,7 @@ final class SendQueue {
 
   void offerHeartbeat() {
     isHeartbeatDue = true;
-    if (tryClaim()) {
-      writePass();
-    }
+    writeIfIdle();
   }
 
   /** Encrypts all messages. Call it before {@link #startWriting}. */
@@ -110,9 +110,9 @@ final class SendQueue {
 
   /** For the loop's thread. */
   void writeDeferredMessages() {
-    if (isDeferred) {
-      isDeferred = false;
-      writePass();
+    isDeferred = false;
+    if (!messages.isEmpty()) {
+      writeIfIdle();
     }
   }
 
@@ -127,6 +127,12 @@ final class SendQueue {
     socket.discardPendingBytes();
     messages.clear();
     metrics.droppedBytes.add(queuedBytes.get());
+  }
+
+  private void writeIfIdle() {
+    if (tryClaim()) {
+      writePass();
+    }
   }
 
   private boolean tryClaim() {

@@ -97,7 +97,16 @@ class RoleLoopTest {
       source.network.send("controller-0", messages.getFirst());
       source.receiveMessage();
       CompletableFuture<Void> stall = new CompletableFuture<>();
-      controller.threads.mainLoop().execute(stall::join);
+      controller
+          .threads
+          .mainLoop()
+          .execute(
+              () -> {
+                controller.network.send("source-0", messages.getFirst());
+                stall.join();
+              });
+      // The next heartbeat writes the message that the stalled iteration has deferred.
+      assertThat(source.receiveMessage().message()).isEqualTo(messages.getFirst());
       messages.forEach(message -> source.network.send("controller-0", message));
       // Longer than the heartbeat timeout.
       Thread.sleep(900);
