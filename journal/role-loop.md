@@ -35,11 +35,53 @@ The other cores ran builds throughout, and the host stole 0.4 to 5.6 cores. With
 - Any thread may write a connection whose queue is idle. A worker thus serializes its pieces and writes them while they are in its cache, and wakes nobody but the processor.
 - Records, manifests and a source's links to processors stay on two bulk loops, because a prototype with everything on one loop had lost a quarter of its peak rate.
   Replies are a quarter of those bytes and ten messages a run, so a sink reads them on the role thread.
-- Heartbeats are sent by Netty's thread, in one tick for all connections. A stalled role therefore keeps its connections, as before. Before a connection is closed for inactivity, its own loop reads it once more.
+- Heartbeats are sent by Netty's thread, in one tick for all connections. A stalled role therefore keeps its connections, unless a write to a full socket waits for its loop. Before a connection is closed for inactivity, its own loop reads it once more.
 - `WorkerPool` gives a task to the worker that became idle last. The JDK's pool rotated among four.
 - `Pieces` has parallel lists instead of three nested messages per micro-batch.
 
-RESULTS
+- A request that follows another of its call within 5 ms does not wake the role thread if that polls within 1 ms anyway (`Environment.executeBy`). It would wait for its run in any case.
+
+## Results
+
+**The loop and the direct writes,** alone. The old build's run had a steal of 3.1 cores and no profiler, and the new one's 0.4 cores and the profiler. Worker threads now include the writes of pieces.
+
+| 400,000 events/s | Before | After |
+| --- | --- | --- |
+| Context switches a second | 25,369 | 20,715 |
+| Wake-ups a second of the sources' role and I/O threads | 6,287 | 4,217 |
+| The same for the sinks | 6,056 | 3,236 |
+| Sources' role, I/O and worker threads, ns per event | 3,942 | 3,793 |
+| Sinks' role and I/O threads | 2,446 | 1,869 |
+| Controllers' loops | 2,089 | 1,604 |
+| Processors' loops | 1,937 | 1,584 |
+| All nodes without compilation | 13,248 | 11,961 |
+| Median latency, ms | 23.7 | 16.3 |
+
+That is 10%, against the prototype's 16% and far from the 30% that the categories above had suggested. Much of the cost that the profile had charged to Netty was the first cache misses after a wake-up, and moved to whatever runs first now.
+
+**Requests that do not wake the role,** alone: one build with and without the wake-up, at 1 million events/s and a steal of 0.8 cores in both runs. The sources' role threads woke 2,909 times a second instead of 3,591, and their role and API
+threads took 894 ns per event instead of 980. Untouched threads differed by up to 5% too, so the gain is 1 to 2% of all nodes' time. The medians were 17.6 and 17.4 ms. The gain should grow with the request rate.
+
+**An idle cluster** of 3 controllers, 2 sources, 2 sinks and 3 processors took 210 ms of CPU time a second instead of 299, without compilation. Both ran at once on busy cores, and the new build also has cheaper controllers.
+The sources' and sinks' I/O threads fell from 108 to 34 ms. Most of the rest is their polls every 5 ms.
+
+**TLS** was 7% of all samples at 400,000 events/s, in one run with a steal of 6 cores. A record is encrypted from the thread's plaintext buffer into its ciphertext buffer, with no further copy.
+
+**Not measured alone:** `WorkerPool` and the lists of `Pieces`, whose expected gains of 1 to 2% are below this machine's noise. Neither the peak rate nor `gaussian` rows were measured.
+
+| Per run at 400,000 events/s | Before | After | Floor |
+| --- | --- | --- | --- |
+| Context switches | 127 | 104 | About 60: one per message that finds its receiver asleep, and three per synced write |
+| Threads that a small message passes | 4 | 2 | 2 |
+| System calls of a small message that travels alone, counted from the code | 8 | 3 | 3: `send`, `epoll_pwait2`, `recv` |
+| Copies of a sent byte, beside the kernel's two | 2 | 2 | 0 |
+| Checksums of a sent byte | 2 | 2 | 2 |
+
+## Next
+
+- A sink polls after each of a run's ten replies, although only the eighth can start any work. `poll()` is a fifth of a sink's time.
+- Sources and sinks poll every millisecond while they are busy. Exact deadlines would save about a third of their role threads' wake-ups.
+- `PieceReplies` still has a nested message per reply.
 
 ## Not built
 
@@ -65,7 +107,10 @@ each checksum follows the copy that has just cached its bytes.
 
 **The API on the role's loop.** gRPC needs a Netty event loop, and validating requests there would put 70 ns per event on the one thread that cannot be scaled.
 
-## A surprise
+## Surprises
 
 Submitting no operations to a registration of Netty's epoll wrapper deletes the socket from epoll, and the next submission fails. A connection that stops reading therefore asks for `EPOLLERR`.
 `NettyNetworkTest`'s stalled role found that.
+
+At first the loop claimed a connection's queue as soon as the role had sent a message, and held it until the end of the iteration. A role that stalled in between blocked that connection's heartbeats.
+`RoleLoopTest` lost its connection on a busy machine, most likely for that reason. The loop now claims the queue only when it writes, and the test stalls in exactly that state.
