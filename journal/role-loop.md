@@ -67,7 +67,9 @@ The sources' and sinks' I/O threads fell from 108 to 34 ms. Most of the rest is 
 
 **TLS** was 7% of all samples at 400,000 events/s, in one run with a steal of 6 cores. A record is encrypted from the thread's plaintext buffer into its ciphertext buffer, with no further copy.
 
-**Not measured alone:** `WorkerPool` and the lists of `Pieces`, whose expected gains of 1 to 2% are below this machine's noise. Neither the peak rate nor `gaussian` rows were measured.
+**Not measured alone:** `WorkerPool` and the lists of `Pieces`, whose expected gains of 1 to 2% are below this machine's noise. The peak rate was not measured.
+
+**`gaussian` rows** at 1 million events/s took 6,870 ns per event, with a steal of 0.7 cores. Their per-byte costs are larger: TCP 1,291, copies and zeroing 484, checksums 179. There raw frames could save at most 10%.
 
 | Per run at 400,000 events/s | Before | After | Floor |
 | --- | --- | --- | --- |
