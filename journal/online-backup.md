@@ -48,6 +48,7 @@ but CRC-32C (runs 2 and 3) changed nothing. The command has one read of 1 MiB in
 ## Tests
 
 `BackupTest` takes backups continuously under the simulation's faults and resizing, and compares the model, the producer sequences, the history and the results with the committed log.
+With 6 seeds, it found the planted bug `backup-without-lease` in 1 and `backup-without-recent-changes` in 5.
 It does not restore, because the simulation's checkers follow one history. `BackupCommandsTest` restores real processes.
 
 One manual run took a backup while `produce` ran and a sink pair was leaving, at offset 44,345, and restored it 36,000 events later. The `produce` that had kept running failed and named the restore.
