@@ -18,4 +18,16 @@ A producer keeps calls to two working sources, in different zones if it can, and
 The price: an idle producer no longer knows that a source is paused. Its next request waits for the hedge, 25 ms plus twice the usual latency. The stalls of an unused source, which the producers measured before, now lower that source's weight.
 All 132 cases of `FaultMatrixTest` still keep every result within 200 ms.
 
+## Figures
+
+Two sources of a new cluster on a shared machine, one run. The calls came from one process, and sent no request.
+
+| Calls to each source | Connections to each | Cores of both sources | Heartbeats per second |
+| --- | --- | --- | --- |
+| None | 0 | 0.36 | 0 |
+| 10,000, on demand | 2,500 | 0.52 | 0 |
+| 1,000, as from 0.4.0 | 100 | 0.87 | 90,000 |
+
+So 10,000 idle producers add 0.16 cores, which includes the connections' pings. With periodic heartbeats they would add about 5.
+
 A Java producer still has its own thread and connections, so one process cannot hold 10,000 of them cheaply.

@@ -19,6 +19,22 @@ Each source measures itself, and publishes a latency and a weight in its commits
 
 A stall of length d adds d²/2 per second to the mean wait of a random arrival, and an event needs its source about eight times. So a stalled share of 0.5 adds up to 40 ms, and one pause of 30 ms adds 4.
 
+## Figures
+
+`NoisyClusterTest` simulates 16 sources, 8 sinks and 32 open-loop producers. Latencies are in ms. "Before" is three seeds of 4 s, and "after" two seeds of 3 s, with the weights and the credit by load as the only changes.
+That version still timed the second copy, and used the median.
+
+| Sources | Median before | After | p99.9 before | After | Their share of the load before | After |
+| --- | --- | --- | --- | --- | --- | --- |
+| None is noisy | 27 | | 44 | | | |
+| Eight stall for half of the time | 34 | 27 | 91 | 63 | 0.25 | 0.03 |
+| Four are persistently slow | 34 | 27 | 109 | 43 | 0.14 | 0.00 |
+
+If all sources stall alike, no weight falls, and nothing is gained.
+
+Real processes ran once per build on 14 shared cores: 8 sources, 4 sinks, 16 producers, 100,000 events/s, without the optimizing compiler. The four stalled sources had weights of 10 to 30 and the others 100, and no result was wrong.
+The machine was so busy that the median without stalls was 260 ms, and 410 for the earlier build, so these runs say nothing about latency.
+
 ## Wrong guesses
 
 - **The time from a run's close to its commit is the source's latency.** It includes the second copy, so a slow source makes its neighbour slow too. With three sources, one with a slow disk and one without producers, the latencies were 45, 35 and unknown,
@@ -43,3 +59,7 @@ within 30 ms. In the eighth, the output dipped to 500 events/s, of which a fifth
 `anOverloadUsesTheCapacityWithoutSpareCpu` turned out to pass by chance: three seeds gave 9,800 to 12,000 events/s without weights and with equal parts, against its limit of 10,000.
 `CreditWindow` averaged the rate over the sink's active time, but took the length of that mean from a latency in wall time, which was six times longer. With both in active time, four seeds deliver 13,700 to 23,500 events/s in
 the third and fourth second instead of 2,500 to 4,800, and a trace of one scored 35,000 a second afterwards. In three of the seeds the simulated subscriber then falls behind, as it does with [narrow stripes](bug-overload-without-spare-cpu.md).
+
+## Open
+
+Where a flood saturates a link that the sources share, the floods of the busier source hedge to the other and return, and each move repeats their windows. In ten seeds a quiet producer's worst latency was 61 to 244 ms, and 82 to 205 with equal parts of the credit.

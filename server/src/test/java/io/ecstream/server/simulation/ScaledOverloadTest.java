@@ -41,7 +41,9 @@ final class ScaledOverloadTest {
 
   /** The smallest credit window takes these links longer than the timeout of a scoring outage. */
   @Test
-  @ExpectedFailure("an overload stops the output if the sources' links carry only 100 kB/s")
+  @ExpectedFailure(
+      value = "an overload stops the output if the sources' links carry only 100 kB/s",
+      isDeterministic = false)
   void anOverloadDoesNotStopTheOutputOnVerySlowLinks() {
     ScaledCluster run = new ScaledCluster(1, 4, DELAY_MILLIS, Link.SOURCE_OUTPUT, 100_000);
     long sustainedRate = run.measureInterval(3).resultsPerSecond();
