@@ -30,7 +30,8 @@ That version still timed the second copy, and used the median.
 | Eight stall for half of the time | 34 | 27 | 91 | 63 | 0.25 | 0.03 |
 | Four are persistently slow | 34 | 27 | 109 | 43 | 0.14 | 0.00 |
 
-If all sources stall alike, no weight falls, and nothing is gained.
+In the final version, together with the other changes of this release, one seed of 2 s gives a median of 27 and a p99.9 of 43 in all three rows, with no load on the noisy sources.
+If all sources stall alike, no weight falls, and nothing is gained: 35 and 95, against 34 and 101 before.
 
 Real processes ran once per build on 14 shared cores: 8 sources, 4 sinks, 16 producers, 100,000 events/s, without the optimizing compiler. The four stalled sources had weights of 10 to 30 and the others 100, and no result was wrong.
 The machine was so busy that the median without stalls was 260 ms, and 410 for the earlier build, so these runs say nothing about latency.
