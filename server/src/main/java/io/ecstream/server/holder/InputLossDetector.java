@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +37,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class InputLossDetector {
   private static final Logger LOGGER = LoggerFactory.getLogger(InputLossDetector.class);
+
+  /** Bounds the payload that one evaluation sends. */
+  private static final int MAX_SUPPLIED_RECORD_COUNT = 8;
 
   private final String nodeId;
   private final MetadataReplica replica;
@@ -88,7 +92,7 @@ public final class InputLossDetector {
         continue;
       }
       if (hasCopy(entry.getBatch())) {
-        supplyHolders(entry.getRecord());
+        listSuppliedRecords(entry).forEach(this::supplyHolders);
         continue;
       }
       long startNanos = previousStartNanos.getOrDefault(entry.getBatch(), nowNanos);
@@ -153,6 +157,20 @@ public final class InputLossDetector {
   private boolean hasCopy(long batch) {
     return currentReports.values().stream()
         .anyMatch(report -> report.getHasInputOrDefault(batch, false));
+  }
+
+  /** The holders probably lack their next records too, and each would cause another stall. */
+  private List<RecordReference> listSuppliedRecords(OrderedBatch first) {
+    return replica.getState().getOrder().listSpans(first.getBatch()).stream()
+        .limit(MAX_SUPPLIED_RECORD_COUNT)
+        .map(span -> span.getFirst().getRecord())
+        .filter(record -> hasSameHolders(record, first.getRecord()))
+        .distinct()
+        .toList();
+  }
+
+  private static boolean hasSameHolders(RecordReference first, RecordReference second) {
+    return Set.copyOf(first.getHolderIdsList()).equals(Set.copyOf(second.getHolderIdsList()));
   }
 
   /** Sends this node's copy, if any. Holders fetch only from each other, and not a third copy. */

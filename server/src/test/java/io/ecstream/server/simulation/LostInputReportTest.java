@@ -136,7 +136,6 @@ final class LostInputReportTest {
 
   @Test
   void usesACopyOnANodeThatIsNoHolder() {
-    run.cluster.getNodes(NodeRole.PROCESSOR).forEach(SimulatedNode::crash);
     // The sinks' late copies of every record are third copies.
     for (SimulatedNode source : sources) {
       source.setMessageFilter(
@@ -147,6 +146,9 @@ final class LostInputReportTest {
             return message;
           });
     }
+    // The sink has no copy of the earlier records, so they must be scored first.
+    run.runForMillis(100);
+    run.cluster.getNodes(NodeRole.PROCESSOR).forEach(SimulatedNode::crash);
     run.runForMillis(300);
     run.finishInput();
     OrderedBatch last = run.getOrder().getBatch(run.getOrder().getNextBatch() - 1);
