@@ -63,6 +63,18 @@ Single runs on 14 cores of a machine that other work kept busy, with ext4. The l
 | Controllers at 1.5 million `freight` events/s and a label share of 0.02, ns per event | 716 | 528, while the load generator's own time rose by 19% |
 | An idle cluster with 3 processors, 12 to 24 s after its start, cores | 1.03 | 0.71, of which the compilers took 0.21 |
 
+With the fewer progress reports too, the idle cluster took 0.68 cores, which is within the noise. So messages no longer dominate: the role threads took 0.35, probably for their polls every 5 ms, and the compilers 0.20.
+A longer idle poll needs another way to detect a node's own pauses, which every timeout of a peer relies on.
+
+On a quiet 32-core machine with 400 processors, one run each, the controllers took 550 ns per event at 1.5 million events/s before all changes of this release's event path and 285 after, and 200 and 135 at 6 million.
+
+## Tests that depended on their random stream
+
+| Test | Finding | Change |
+| --- | --- | --- |
+| `LostInputReportTest.usesACopyOnANodeThatIsNoHolder` | It failed for 15 of 20 seeds. In 11, a run from before the sink's third copies was still unscored, and so was really lost. In the others, the sink supplied one run per 1.5 s | The processors stop 100 ms after the copies begin. The sink supplies up to 8 runs at once |
+| `SimulationTest`, a source and a sink down together | In one seed the two were the holders of an unscored run, for which the guarantees allow a wait | The schedule then disables only the source |
+
 ## Not built
 
 | Option | Reason |

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -168,8 +169,7 @@ final class FaultSchedule {
   private void runFailovers() {
     for (int round = 0; round < 3; round++) {
       if (random.nextInt(4) == 0) {
-        startFault(nodeFaults.disableNode(cluster.pickNode(NodeRole.SOURCE)));
-        startFault(nodeFaults.disableNode(cluster.pickNode(NodeRole.SINK)));
+        disableSourceAndSink();
       } else if (random.nextInt(4) == 0) {
         startFault(random.nextBoolean() ? diskFaults.fillDisk() : diskFaults.failOperations());
       } else {
@@ -178,6 +178,21 @@ final class FaultSchedule {
       cluster.scheduler.runFor(Duration.ofMillis(random.nextInt(1100, 1600)));
       repairAllFaults();
       cluster.scheduler.runFor(Duration.ofMillis(random.nextInt(500, 1000)));
+    }
+  }
+
+  /** Spares a sink that has the only other copy of a run, since nothing could then score that. */
+  private void disableSourceAndSink() {
+    SimulatedNode source = cluster.pickNode(NodeRole.SOURCE);
+    startFault(nodeFaults.disableNode(source));
+    SimulatedNode sink = cluster.pickNode(NodeRole.SINK);
+    Set<String> nodeIds = Set.of(source.config.id(), sink.config.id());
+    boolean haveEveryCopy =
+        cluster.history.getState().getOrder().listSpans(0).stream()
+            .map(span -> span.getFirst().getRecord().getHolderIdsList())
+            .anyMatch(holderIds -> nodeIds.equals(Set.copyOf(holderIds)));
+    if (!haveEveryCopy) {
+      startFault(nodeFaults.disableNode(sink));
     }
   }
 
