@@ -1,5 +1,6 @@
 package io.ecstream.server.holder;
 
+import io.ecstream.server.metadata.RunBoundaries;
 import io.ecstream.server.metadata.BatchMemory;
 import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.wire.OrderedBatch;
@@ -44,6 +45,7 @@ final class PairWindow {
     for (long bytes = 0; endBatch < maxEndBatch && bytes < window.getWindowBytes(); endBatch++) {
       bytes += memory.computeWindowBytes(order.getBatch(endBatch), sinkPair);
     }
+    endBatch = RunBoundaries.findDispatchEnd(order, getStartBatch(order), endBatch);
     List<OrderedBatch> entries =
         LongStream.range(nextBatch, endBatch).mapToObj(order::getBatch).toList();
     nextBatch = Math.max(nextBatch, endBatch);

@@ -227,7 +227,12 @@ final class HedgeControl {
             || task.replies.getReplyCount() == 0
             || attempt.lacksTrainedModel(task))
         && !isHolderDelivering(attempt.holderId, nowNanos)) {
-      penalizeHolder(attempt.holderId, nowNanos);
+      // A penalized holder still dispatches unasked, so each of its runs is dispatched twice.
+      if (countPossibleReplies(task, attempt, nowNanos) >= dataPieceCount) {
+        penalizeHolder(attempt.holderId, nowNanos);
+      } else {
+        peers.expectReply(attempt.holderId, nowNanos);
+      }
     }
     if ((isOverdue || isAttemptUnrecoverable(task, attempt, nowNanos))
         && (isOldest || budgetBatches >= 1)) {

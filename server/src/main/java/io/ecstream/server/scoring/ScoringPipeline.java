@@ -1,5 +1,6 @@
 package io.ecstream.server.scoring;
 
+import io.ecstream.server.metadata.RunBoundaries;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.config.ClusterConfig;
@@ -203,7 +204,7 @@ public final class ScoringPipeline {
     Optional<ResultShipment> finished = takeFinishedResults(order, stopBatch, nowNanos);
     undispatchedTasks.removeIf(task -> task.findAttempt() != null || task.isDiscarded());
     if (mayRequest) {
-      startAttempts(nowNanos);
+      startAttempts(order, nowNanos);
       hedgeControl.checkTasks(window.getTasks(), nowNanos);
       foreignUpdates.checkTasks(window.getTasks(), hedgeControl.computeDelayNanos(), nowNanos);
     }
@@ -273,11 +274,14 @@ public final class ScoringPipeline {
   }
 
   /** A task beyond the reported window is not expected yet, but takes what arrives for it. */
-  private void startAttempts(long nowNanos) {
+  private void startAttempts(BatchOrder order, long nowNanos) {
     if (undispatchedTasks.isEmpty()) {
       return;
     }
-    long endBatch = window.getFirstBatch() + getBatchLimit();
+    long firstBatch = window.getFirstBatch();
+    long endBatch =
+        RunBoundaries.findDispatchEnd(
+            order, firstBatch, Math.min(firstBatch + getBatchLimit(), window.getEndBatch()));
     List<BatchTask> tasks =
         undispatchedTasks.stream().takeWhile(task -> task.entry.getBatch() < endBatch).toList();
     if (!tasks.isEmpty()) {
