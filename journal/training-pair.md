@@ -51,10 +51,36 @@ noise between seeds. The additional hop to the decoding pair overlaps the proces
 | 2, 2 | 0.02 | Training pair | 15 / 23 | 20 / 66 | 27 / 89 |
 | | | `handoff` | 15 / 23 | 19 / 64 | 26 / 83 |
 
+## Real processes, and the choice of `auto`
+
+One run each, on `freight` rows and ext4. No result was wrong. CPU time is in ns per event.
+
+| Cluster and load | Figure | Training pair | `handoff` |
+| --- | --- | --- | --- |
+| Quiet 32 cores; 8 sources, 4 sinks, 2 million/s, label share 1.0 | Median / p99.9, ms | 34.9 / 60 | 34.4 / 58 |
+| | CPU time of sources + sinks | 2,992 + 1,376 | 3,803 + 1,130 |
+| 14 shared cores; 2 sources, 2 sinks, 1 million/s, label share 0.02, all processors paused for 10 s | Output while draining, million/s | 2.85 | 2.54 |
+| | CPU time of sources + sinks meanwhile | 1,209 + 857 | 1,421 + 822 |
+| 32 cores; the same at 6 million/s, paused for 2.5 s | Recovery, s | none, with a steal of 1.2 | 7.0 |
+
+Two further pairs of runs on the shared cores were overloaded by steal, and show nothing. Stalled processes were not measured.
+
+**`auto` is unchanged.** With many labels the latencies are equal, and the training pair saves 11% of that CPU time, but needs 150 MB/s into one sink, which weak links do not carry. With two sources and few labels it saves
+the second holder's work and adds a round trip, and the last row is [unexplained](run-bookkeeping.md#open). `experiments/training-pair/prefer-lookahead.patch` makes that choice.
+
 ## Faults
 
 `TrainingPairTest` has three pairs. A paused training sink causes no gap of 50 ms. Without a whole pair, the others keep scoring, and the first pair trains again after its return.
 If both training sinks are cut off from all other sinks but still reach the holders, every run of the other pairs is hedged within the budget, and results were 336 ms late. Before, that partition cost nothing.
+
+| Planted bug | Found by |
+| --- | --- |
+| `publish-stale-trailing-version` | 1 of 12 seeds with several pairs |
+| `publish-stale-model` | 3 of 12 |
+| `train-past-missing-rows` | 1 of 12 general seeds |
+| `train-on-silent-pair`, `depend-on-training-pair` | `TrainingPairTest` |
+
+**Wrong guess:** that a repair's rows for the decoding pair are needed for progress. Without them the test still passed, because by the next repair the training pair has finished the run and is passed over.
 
 ## Not built
 

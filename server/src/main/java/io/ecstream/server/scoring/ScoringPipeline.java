@@ -1,6 +1,5 @@
 package io.ecstream.server.scoring;
 
-import io.ecstream.server.metadata.RunBoundaries;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.config.ClusterConfig;
@@ -13,6 +12,7 @@ import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.server.metadata.BatchMemory;
 import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.metadata.JobCatalog;
+import io.ecstream.server.metadata.RunBoundaries;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.PeerMonitor;
 import io.ecstream.server.runtime.StageTimers;
