@@ -227,8 +227,10 @@ final class HedgeControl {
             || task.replies.getReplyCount() == 0
             || attempt.lacksTrainedModel(task))
         && !isHolderDelivering(attempt.holderId, nowNanos)) {
-      // A penalized holder still dispatches unasked, so each of its runs is dispatched twice.
-      if (countPossibleReplies(task, attempt, nowNanos) >= dataPieceCount) {
+      // A penalized holder still dispatches unasked, so each of its runs is dispatched twice. A
+      // penalty that was renewed throughout an outage would outlast it.
+      if (peers.isAvailable(attempt.holderId, nowNanos)
+          && countPossibleReplies(task, attempt, nowNanos) >= dataPieceCount) {
         penalizeHolder(attempt.holderId, nowNanos);
       } else {
         peers.expectReply(attempt.holderId, nowNanos);
