@@ -101,6 +101,10 @@ final class HedgeControl {
     if (attempt.tryMarkDelivery(nowNanos)) {
       deliveryNanosByHolder.put(attempt.holderId, nowNanos);
       expectMissingReplies(task, nowNanos);
+      if (attempt.hasReplies && task.getAttemptCount() == 1) {
+        // The holder has beaten or needed no hedge, so a penalty would only duplicate its runs.
+        peers.penalizePeer(attempt.holderId, nowNanos);
+      }
     }
   }
 
