@@ -38,7 +38,26 @@ Simulation: 2 sources, 15,000 events/s, all 24 processors paused for 2 s, and th
 
 **Wrong guess:** that those splits caused the surplus of messages. They explain 7%; a log of the dispatches showed the repairs.
 
+## The end of a penalty
+
+The same duplicates failed two simulation tests after unrelated changes had shifted their timing. A penalty is now not renewed while the holder is unavailable anyway, since it then outlasted a
+partition by 200 ms (`SinkPairFaultTest`: 1.29 dispatches per micro-batch, against a limit of 1.2). It also ends when the holder's own dispatch completes a micro-batch first.
+
+`CongestionTest` with `lookahead` and 2.5 MB/s for manifests requires 175,000 results. That link carries about 83% of the load, and the hedges of the first 750 ms decide the rest. Thousands of results, with limits within 1% of that bandwidth:
+
+| Variant | Results |
+| --- | --- |
+| Before | 159, 162, 169 |
+| No penalty while other manifests of the holder arrive | 162, 176, 176 |
+| No penalty at all | 173, 178 |
+| No hedge for 50 ms while the holder sends anything | 174, 184 |
+| A repair does not replace the waiting dispatch | 163, 164, 168, 170 |
+| The penalty ends when the holder's own dispatch wins (chosen) | 165, 177, 185 |
+
+So that row still has no margin.
+
 ## Open
 
-A holder that is only slow from an overload is penalized too, and its runs are then dispatched twice, with the other holder reading them from its disk. That may explain one run on 32 cores with a steal of 1.2, in which `lookahead`
-drained 4.3 million events/s and never recovered, while `handoff` without steal recovered in 7.0 s at 6 million/s. A penalized holder should stop its unasked dispatches. It needs the penalty and its end in `SinkProgress`.
+A holder that is only slow from an overload is penalized too, and its runs are dispatched twice until one of its own wins. Before that rule, in one run on 32 cores with a steal of 1.2, `lookahead`
+drained 4.3 million events/s and never recovered, while `handoff` without steal recovered in 7.0 s at 6 million/s. The duplicates may explain that; it was not reproduced.
+A penalized holder should stop its unasked dispatches, for which it needs the penalty and its end in `SinkProgress`.
