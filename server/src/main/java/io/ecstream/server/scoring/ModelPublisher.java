@@ -70,11 +70,12 @@ final class ModelPublisher {
   /** Returns whether {@code publication} needs nothing more. */
   private boolean tryPublishModels(Publication publication) {
     List<BatchTask> updates = publication.updates;
-    if (updates.getFirst().isDiscarded()) {
-      return true;
-    }
-    if (!updates.getLast().hasNextModel()) {
+    if (!updates.getLast().hasNextModel() && !updates.getLast().isDiscarded()) {
       return false;
+    }
+    // A skip to a checkpoint can discard any task, also after earlier ones have left the window.
+    if (updates.stream().anyMatch(BatchTask::isDiscarded)) {
+      return true;
     }
     if (publication.includesVersions) {
       network.send(publication.holderId, createVersions(publication));
