@@ -127,6 +127,31 @@ class NettyNetworkTest {
   }
 
   @Test
+  void aCorruptFrameClosesTheConnectionAndIsCounted() throws Exception {
+    NodeConfig controllerNode = createNode("controller-0");
+    try (NetworkNode controller =
+            new NetworkNode(createConfig(null, sourceNode, controllerNode), "controller-0");
+        PartitionProxy proxy = new PartitionProxy(controllerNode.address());
+        NetworkNode source =
+            new NetworkNode(
+                createConfig(null, sourceNode, createNode("controller-0", proxy.getAddress())),
+                "source-0")) {
+      source.waitForConnection("controller-0");
+      // Handshakes and heartbeats are shorter.
+      proxy.corruptReads(1000);
+      waitUntil(
+          "a corrupt frame is counted",
+          () -> {
+            source.network.send("controller-0", createMessage(1, 4000));
+            return controller.getCount("corrupt.frames") > 0;
+          });
+      // The proxy forwards no close, so the source detects it by the missing heartbeats.
+      source.waitForErrors(1);
+      assertThat(controller.getCount("received.bytes")).isZero();
+    }
+  }
+
+  @Test
   void aStalledRoleBoundsBulkTrafficWhileSmallMessagesStillArrive() throws Exception {
     try (NetworkNode source = new NetworkNode(config, "source-0");
         NetworkNode sink = new NetworkNode(config, "sink-0")) {

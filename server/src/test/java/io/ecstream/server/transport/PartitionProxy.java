@@ -17,6 +17,7 @@ public final class PartitionProxy implements AutoCloseable {
   private final HostPort target;
   private volatile int blackholedSocketCount;
   private volatile Predicate<ByteBuffer> isBlackholedRequest = request -> false;
+  private volatile int minCorruptedReadBytes = Integer.MAX_VALUE;
 
   public PartitionProxy(String targetAddress) throws IOException {
     target = HostPort.parse(targetAddress);
@@ -35,6 +36,11 @@ public final class PartitionProxy implements AutoCloseable {
   /** A connection forwards no request from the first read that matches {@code predicate}. */
   public void blackholeRequests(Predicate<ByteBuffer> predicate) {
     isBlackholedRequest = predicate;
+  }
+
+  /** From now on, flips one bit in each read of at least {@code minReadBytes}. */
+  void corruptReads(int minReadBytes) {
+    minCorruptedReadBytes = minReadBytes;
   }
 
   private void acceptConnections() {
@@ -60,6 +66,9 @@ public final class PartitionProxy implements AutoCloseable {
       while ((byteCount = input.getInputStream().read(buffer)) > 0
           && socketIndex >= blackholedSocketCount
           && !(isClient && isBlackholedRequest.test(ByteBuffer.wrap(buffer, 0, byteCount)))) {
+        if (byteCount >= minCorruptedReadBytes) {
+          buffer[byteCount / 2] ^= 1;
+        }
         output.getOutputStream().write(buffer, 0, byteCount);
       }
     } catch (IOException closed) {
