@@ -108,7 +108,7 @@ Each is a patch in `experiments/planted-bugs`, so production code has no switch 
 | `count-one-holder-twice` | P1 | General | 10 of 120 |
 | `hold-copies-on-one-host` | P1 | `HolderReplacementTest` | 1 of 1 |
 | `release-payload-early` | P1 | General | 5 of 40 |
-| `release-run-early` | P1 | General | 6 of 40 |
+| `release-run-early` | P1 | General | 3 of 40 |
 | `skip-directory-sync` | P1 | General | 6 of 120 |
 | `skip-payload-repair` | P1 | General | 11 of 120 |
 | `read-wrong-segment` | P2 | General | 24 of 40 |
