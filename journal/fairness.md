@@ -135,3 +135,26 @@ Each row includes those above it. The figures are the quiet producer's worst lat
 - A flood that saturates the link of the copies queues there, up to the 32 MiB of uncommitted runs: 250 ms at 1 Gbit/s.
 - When scoring suddenly takes over 80 ms without any queue, the rate falls for the few seconds until the base latency is measured.
 - Shares are equal among the producers of one source, not across sources.
+
+## The queue of the copies
+
+`FloodTest`'s case of 2 MB/s for all messages of the sources failed with 244 ms during the work on [source weights](source-weights.md). After further changes,
+among them [the penalties of holders](run-bookkeeping.md#the-end-of-a-penalty), its seed has 92 ms, but 2 of 39 seeds exceed the limit of 200, with 207 and 220.
+Each row removes or changes only what it names. The figures are the quiet producer's worst latency in ms, as the mean and the maximum of the seeds, in the deterministic simulation.
+
+| Variant | Seeds 1 to 12 | Seeds 13 to 36 |
+| --- | --- | --- |
+| Unchanged | 130, 181 | 148, 220 |
+| Producers never hedge | 119, 179 | |
+| Copies are hedged only from a silent target | 124, 164 | |
+| Both | | 103, 154 |
+| All unsynced events count against the credit, not only those beyond their mean | 143, 194 | |
+| The local disk does not count in the copies' baseline latency | | 125, 236 |
+
+In the slow seeds, the acknowledgement alone takes 100 to 150 ms. A trace of one had three floods on the quiet producer's source, with their whole windows, about 45 kB, in the queue of the copies.
+The credit did not bind, because the order was short. The copies get a sixth of the link whenever all six bulk connections are busy, and records finish in order, so the quiet producer waits for that queue.
+
+**Wrong guess:** that floods which hedge to the other source and return cause the delay. In 29 of the 39 seeds no producer hedges in the measured interval, and those reach 195 ms. The two failed seeds had 11 hedges and 1.
+
+Nothing was changed. The rows without hedges only bound the gain, because a slow link is left to the hedges. The last row ([patch](../experiments/overload/remote-copy-baseline.patch)) cuts the hedged copies from 37 to 5 per run,
+but not the tail, and was not tried under faults. A margin needs a limit on the queue of the copies that a slow disk or a distant zone does not turn into a lower rate, or records that finish out of order across producers.

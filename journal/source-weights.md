@@ -63,4 +63,5 @@ the third and fourth second instead of 2,500 to 4,800, and a trace of one scored
 
 ## Open
 
-Where a flood saturates a link that the sources share, the floods of the busier source hedge to the other and return, and each move repeats their windows. In ten seeds a quiet producer's worst latency was 61 to 244 ms, and 82 to 205 with equal parts of the credit.
+Where a flood saturates a link that the sources share, a quiet producer's worst latency was 61 to 244 ms in ten seeds, and 82 to 205 with equal parts of the credit.
+The floods' hedges between the sources seemed to be the cause, but [the queue of the copies is](fairness.md#the-queue-of-the-copies).
