@@ -65,7 +65,7 @@ final class TrainingPairTest {
                 senderId.matches("sink-[01]") && receiverId.matches("sink-[2-5]"));
     Figures figures = run.measureInterval(Duration.ofSeconds(2));
     assertThat(figures.maxGapMillis()).as("%s", figures).isLessThan(1000);
-    assertThat(figures.finalLagMillis()).as("%s", figures).isLessThan(1000);
+    assertThat(figures.finalLagMillis()).as("%s", figures).isLessThan(200);
 
     reconnectSinks.run();
     assertThat(run.measureInterval(Duration.ofSeconds(1)).finalLagMillis()).isLessThan(200);
