@@ -36,6 +36,23 @@ If all sources stall alike, no weight falls, and nothing is gained: 35 and 95, a
 Real processes ran once per build on 14 shared cores: 8 sources, 4 sinks, 16 producers, 100,000 events/s, without the optimizing compiler. The four stalled sources had weights of 10 to 30 and the others 100, and no result was wrong.
 The machine was so busy that the median without stalls was 260 ms, and 410 for the earlier build, so these runs say nothing about latency.
 
+### Stalled processes on an idle machine
+
+`experiments/event-path/measure-stalls SEED 0.02` on an otherwise idle 32-core machine, with the builds alternating. The steal was below 0.1, and no result was wrong.
+A cell has the median and the p99.9 in ms, and a heading has the share of the time for which each of its nodes is stopped.
+
+| Build | Seed | None | Four sources, 0.5 | Every source, 0.25 | Every source, sink and controller, 0.25 |
+| --- | --- | --- | --- | --- | --- |
+| 0.4.0 (b5c4f279) | 1 | 35.9 / 59 | 50.7 / 137 | 65.0 / 171 | 87.7 / 201 |
+| | 2 | 36.6 / 66 | 52.9 / 144 | 64.1 / 158 | 88.4 / 226 |
+| | 3 | 35.4 / 98 | 51.9 / 139 | 62.8 / 168 | 79.2 / 193 |
+| 6959aa86 | 1 | 34.0 / 58 | 38.1 / 64 | 58.3 / 154 | 77.9 / 247 |
+| | 2 | 31.3 / 52 | 37.4 / 65 | 55.9 / **447** | 71.5 / 179 |
+| | 3 | 32.0 / 53 | 37.2 / 60 | 53.1 / 141 | 66.6 / 179 |
+
+6959aa86 also has [the cheaper event path](cheap-messages.md), so this is not the gain of the weights alone. Four stalled sources now add 4 to 6 ms to the median instead of 15 to 17.
+If every source stalls, producers have no faster one: the median still rises by 21 to 25 ms instead of 27 to 29, and the worst p99.9 is higher than before. The cause of the 447 ms is unknown.
+
 ## Wrong guesses
 
 - **The time from a run's close to its commit is the source's latency.** It includes the second copy, so a slow source makes its neighbour slow too. With three sources, one with a slow disk and one without producers, the latencies were 45, 35 and unknown,

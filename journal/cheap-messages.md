@@ -1,0 +1,87 @@
+# A cheaper event path
+
+## Goal
+
+Release 0.4.0 (b5c4f279) took 4.1 CPU seconds per million events at 1.5 million events/s and 2.8 at 6 million, and arithmetic was 13% of that.
+The goal was 40% less at both rates, and 1.6 times the highest rate. A skeleton of the same path in Java suggests a floor of about 1.15.
+
+**The nodes now take 0.62 and 0.68 of that time, so both required ratios of 0.6 are missed.**
+
+| Figure | 0.4.0 | Required | Goal | Measured | Outcome |
+| --- | --- | --- | --- | --- | --- |
+| Nodes' CPU time at 6 million/s, relative | 1 | 0.6 | 0.5 | 0.68 | Missed |
+| The same at 1.5 million/s | 1 | 0.6 | 0.4 | 0.62 | Missed |
+| Median at 1.5 million/s | 17.0 ms | No higher | 10 ms | 15.7 ms | Met, but not the goal |
+| Highest rate with a p99.9 within 200 ms | 6 million | 9.6 million, for 10 minutes | 12 million | Saturated at 8.9 million (98002cca) | Missed |
+| The same for `gaussian` | Under 3 million | 80% of the disk's roofline | | Saturated at 3.9 million (98002cca) | Not shown |
+| Recovery from a pause of all processors for 2.5 s, at 6 million/s | Over 11 s | 5 s | 3 s | 7.0 s in the best of [three earlier runs](#steps) | Missed |
+| Longest gap in 30 kills and restarts, and in 30 minutes of `chaos` | 28; 68 ms | 50 ms | | | Not measured |
+
+The comparison at label share 1.0, TLS and a round against Kafka plus Flink were not measured either.
+
+## Method
+
+`experiments/event-path/measure` on an otherwise idle 32-core machine (AMD EPYC, virtual), with a new cluster for each run: 400 processors, 2 of every group paused, `freight` rows, unique ids, 40 s of warm-up.
+CPU times are ns per event, and steal is the mean number of cores that the host withheld. No run below had a wrong result.
+
+## Against 0.4.0
+
+`--rate RATE --duration 25 --label-share 0.02`. The builds alternated, and so did the rates of the pairs. No event was refused.
+
+| Million events/s | Build | Controllers | Processors | Sinks | Sources | Nodes | Ratio | `bench` | p50, ms | p99.9, ms | Worst, ms | Gap, ms | Steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1.5 | 0.4.0 | 515 | 1,298 | 963 | 1,474 | 4,250 | | 1,003 | 17.4 | 30 | 36 | 19 | 0.01 |
+| | 6e03cac5 | 249 | 727 | 577 | 1,007 | 2,561 | 0.603 | 860 | 15.5 | 27 | 40 | 17 | 0.00 |
+| | 0.4.0 | 510 | 1,225 | 959 | 1,449 | 4,143 | | 961 | 17.0 | 66 | 86 | 58 | 0.01 |
+| | 6e03cac5 | 254 | 744 | 582 | 1,009 | 2,589 | 0.625 | 879 | 15.7 | 26 | 32 | 19 | 0.00 |
+| | 0.4.0 | 503 | 1,198 | 925 | 1,407 | 4,033 | | 971 | 17.0 | 28 | 36 | 20 | 0.01 |
+| | 6e03cac5 | 258 | 740 | 600 | 1,038 | 2,635 | 0.653 | 893 | 16.0 | 27 | 33 | 21 | 0.00 |
+| 6 | 0.4.0 | 245 | 760 | 593 | 1,106 | 2,704 | | 972 | 28.4 | 60 | 72 | 30 | 0.09 |
+| | 6e03cac5 | 93 | 502 | 410 | 879 | 1,885 | 0.697 | 889 | 31.9 | 74 | 93 | 48 | 0.02 |
+| | 0.4.0 | 248 | 774 | 623 | 1,144 | 2,789 | | 997 | 32.9 | 66 | 87 | 32 | 0.35 |
+| | 6e03cac5 | 86 | 474 | 380 | 818 | 1,758 | 0.630 | 836 | 29.8 | 62 | 74 | 24 | 0.01 |
+| | 0.4.0 | 176 | 969 | 715 | 1,115 | 2,975 | | 963 | 4,497 | 6,664 | 6,717 | 73 | 2.16 |
+| | 6e03cac5 | 94 | 503 | 420 | 879 | 1,896 | 0.637 | 868 | 32.0 | 77 | 100 | 28 | 0.02 |
+
+The ratios of the medians are 0.62 and 0.68. At 6 million/s the steal favoured the new build: 0.4.0 delivered only 5.7 million/s in its third run, and the one pair without notable steal has 0.70.
+
+**What did not improve.** The latency at 6 million/s is no lower. Against 0.4.0's first two runs, the median commit fell from 5.6 and 7.7 ms to 2.9 to 3.5, but the queue rose from 3.2 to 4.8, and storing from 5.8 and 6.6 to 6.8 to 7.7.
+That fits the [larger runs](source-path.md#per-run). A whole measurement also took 123 to 130 s instead of 104 to 116, with the same 65 s of load. The processors' [more expensive start](processor-kernels.md#what-it-costs) is the likely cause; the start was not timed alone.
+
+## Steps
+
+One run each, on different machines of the same type, so differences of about 5% are noise. Each build has several changes.
+
+| Build | Million events/s | Controllers | Processors | Sinks | Sources | Nodes | Note |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1273ace9, before the changes | 1.5 | 550 | 1,280 | 1,020 | 1,540 | 4,390 | |
+| 70b42fd9 | 1.5 | 337 | 1,293 | 850 | 1,387 | 3,868 | Median 19 ms, some steal |
+| 98002cca | 1.5 | 285 | 827 | 660 | 1,154 | 2,926 | Median 16.2 ms |
+| 1273ace9 | 6 | 200 | 820 | 620 | 1,080 | 2,720 | Steal 1.6 |
+| 70b42fd9 | 6 | 124 | 622 | 468 | 960 | 2,175 | Median 25 ms, p99.9 59 |
+| 98002cca | 6 | 135 | 540 | 454 | 955 | 2,084 | Steal 1.8 |
+| 98002cca, label share 1.0 | 6 | | | | | 2,161 | Median 23 ms, p99.9 52 |
+| 98002cca | 9.6 offered | 69 | 564 | 475 | 810 | 1,918 | 8.9 delivered on saturated cores; `bench` took 877 |
+| 98002cca, `gaussian` | 4 offered | | 994 | 897 | 1,886 | | 3.9 delivered |
+
+After a pause of all processors for 2.5 s at 6 million/s, 70b42fd9 recovered in 7.0 s with `handoff` and no steal, and never with `lookahead` and a steal of 1.2. 98002cca did not recover in 15 s, with a steal of 4.5.
+
+Each change has its own entry, with its gain alone where that was measured:
+
+| Role | Entries |
+| --- | --- |
+| All | [The role's own loop](role-loop.md), [fewer messages without events](control-traffic.md), [the order's spans](order-spans.md), [ZGC stays](collectors.md) |
+| Sources | [Work per request and per run](source-path.md), [the stream index](stream-index.md), [heartbeats on demand](on-demand-heartbeats.md), [weights](source-weights.md) |
+| Processors | [Vector kernels](processor-kernels.md), [idle and spare processors](spare-processors.md) |
+| Sinks | [Runs in scoring](run-bookkeeping.md), [one training pair](training-pair.md) |
+
+## What remains
+
+The figures for roles come from the runs above. The others come from the profiles of the linked entries, which were taken on a shared machine before the last changes.
+
+- **Sources** are 47% of the nodes' time at 6 million/s, and fell least: to 0.79, against 0.65 for processors, 0.66 for sinks and 0.38 for controllers. [Their workers](source-path.md#what-limits-one-source), which encode the pieces and write them to the sockets, take about half of it.
+- **Fixed costs.** An event costs 700 ns more at 1.5 million/s than at 6. A run caused [104 context switches](role-loop.md#results) against a floor of about 60, and a sink [polls after every reply](role-loop.md#next).
+- **Raw frames in pooled buffers** were [not built](role-loop.md#not-built), because the profile bounds their gain at 4.5%.
+- **The highest rate** is also limited by `bench`, which takes 870 ns per event on the same cores, as much as the sources. [Packing](processor-kernels.md#left) is still scalar.
+- **The median** of 15.7 ms has 4.9 ms in the queue, 2.3 in storing, 2.3 in processing and 1.7 in the commit.
+- **Recovery.** An overloaded holder's runs are [dispatched twice](run-bookkeeping.md#open).
