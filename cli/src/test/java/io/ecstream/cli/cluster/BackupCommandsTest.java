@@ -29,10 +29,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** {@code cluster backup} and {@code cluster restore} on real processes. */
 @Tag("process")
 class BackupCommandsTest {
-  private static final String CONFIG = " --config cluster ";
-
   @TempDir Path directory;
   private CommandRunner runner;
+  private String clusterName = "cluster";
 
   @BeforeEach
   void writeJob() throws IOException {
@@ -51,12 +50,13 @@ class BackupCommandsTest {
     runner.runSuccessfully(
         "cluster start cluster --job job.yaml --code 1+0 --zones 3 --sinks 4 --tls");
     produceEvents(1000);
-    runner.runSuccessfully("consume" + CONFIG + "--output results.csv --count 333");
-    runner.runSuccessfully("model freeze" + CONFIG);
-    runner.runSuccessfully("model unfreeze" + CONFIG);
+    runner.runSuccessfully("consume" + formatConfigOption() + "--output results.csv --count 333");
+    runner.runSuccessfully("model freeze" + formatConfigOption());
+    runner.runSuccessfully("model unfreeze" + formatConfigOption());
     produceEvents(2000);
-    String expectedModel = runner.runSuccessfully("model export --with-state" + CONFIG);
-    String expectedProducers = runner.runSuccessfully("producer list" + CONFIG);
+    String expectedModel =
+        runner.runSuccessfully("model export --with-state" + formatConfigOption());
+    String expectedProducers = runner.runSuccessfully("producer list" + formatConfigOption());
     ListSubscriptionsResponse expectedSubscriptions = listSubscriptions();
     List<ModelSummary> expectedChanges = listChanges();
     openCluster().killNodes(List.of("sink-0", "controller-1"));
@@ -65,24 +65,29 @@ class BackupCommandsTest {
 
     produceEvents(2500);
     Files.copy(directory.resolve("results.csv"), directory.resolve("discarded.csv"));
-    runner.runSuccessfully("consume" + CONFIG + "--output discarded.csv --count 2500");
+    runner.runSuccessfully(
+        "consume" + formatConfigOption() + "--output discarded.csv --count 2500");
     assertThat(runner.runExpectingFailure("cluster restore backup cluster"))
         .contains("nothing was restored", "is not empty");
     openCluster().stop();
-    PathUtils.deleteDirectory(directory.resolve("cluster"));
+    // Its cluster.yaml stays, since that keeps other tests' clusters off the ports.
+    PathUtils.deleteDirectory(directory.resolve("cluster/data"));
+    PathUtils.deleteDirectory(directory.resolve("cluster/tls"));
+    clusterName = "restored";
 
-    runner.runSuccessfully("cluster restore backup cluster");
-    runner.runSuccessfully("cluster start cluster");
+    runner.runSuccessfully("cluster restore backup restored");
+    runner.runSuccessfully("cluster start restored");
 
     assertThat(listSubscriptions().getSubscriptionsList())
         .isEqualTo(expectedSubscriptions.getSubscriptionsList());
     assertThat(listChanges()).isNotEmpty().isEqualTo(expectedChanges);
-    assertThat(runner.runSuccessfully("producer list" + CONFIG)).isEqualTo(expectedProducers);
-    assertThat(runner.runSuccessfully("model export --with-state" + CONFIG))
+    assertThat(runner.runSuccessfully("producer list" + formatConfigOption()))
+        .isEqualTo(expectedProducers);
+    assertThat(runner.runSuccessfully("model export --with-state" + formatConfigOption()))
         .isEqualTo(expectedModel);
     produceEvents(3000);
     assertThat(listSubscriptions().getNextOffset()).isEqualTo(3000);
-    runner.runSuccessfully("consume" + CONFIG + "--output results.csv --count 3000");
+    runner.runSuccessfully("consume" + formatConfigOption() + "--output results.csv --count 3000");
     runner.runSuccessfully("replay --job job.yaml --input events.csv --results results.csv");
     assertThat(Files.readAllLines(directory.resolve("results.csv")).subList(0, 2001))
         .isEqualTo(Files.readAllLines(directory.resolve("discarded.csv")).subList(0, 2001));
@@ -98,7 +103,8 @@ class BackupCommandsTest {
         new BackupReader(ClientConfigs.createAdmin(openCluster().getConfig()))) {
       BackupState state = reader.readState(Duration.ofMinutes(1));
       runner.runSuccessfully("cluster backup cluster backup");
-      runner.runSuccessfully("consume" + CONFIG + "--output discarded.csv --count 500");
+      runner.runSuccessfully(
+          "consume" + formatConfigOption() + "--output discarded.csv --count 500");
       openCluster().killNodes(List.of("sink-0"));
 
       assertThat(state.getEndOffset()).isEqualTo(500);
@@ -128,7 +134,7 @@ class BackupCommandsTest {
     Files.move(directory.resolve("unrestored"), unrestoredDirectory);
 
     assertThat(runner.runExpectingFailure("cluster start cluster")).contains("history contradicts");
-    runner.runSuccessfully("consume" + CONFIG + "--output results.csv --count 700");
+    runner.runSuccessfully("consume" + formatConfigOption() + "--output results.csv --count 700");
     runner.runSuccessfully("replay --job job.yaml --input events.csv --results results.csv");
   }
 
@@ -139,7 +145,7 @@ class BackupCommandsTest {
         IntStream.range(0, rowCount)
             .mapToObj(index -> "s,%d,%d,%d\n".formatted(index, index % 2, index % 7))
             .collect(Collectors.joining("", "stream,event_id,label,x\n", "")));
-    runner.runSuccessfully("produce" + CONFIG + "events.csv");
+    runner.runSuccessfully("produce" + formatConfigOption() + "events.csv");
   }
 
   private ListSubscriptionsResponse listSubscriptions() throws InterruptedException {
@@ -163,6 +169,10 @@ class BackupCommandsTest {
   }
 
   private LocalCluster openCluster() {
-    return LocalCluster.open(directory.resolve("cluster"));
+    return LocalCluster.open(directory.resolve(clusterName));
+  }
+
+  private String formatConfigOption() {
+    return " --config " + clusterName + " ";
   }
 }
