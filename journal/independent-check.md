@@ -408,18 +408,19 @@ saturated cores, at about 1,500 events/s, so it judged safety and recovery, and 
 | Dense job, 3 sources, 9a83e142; `produce` and one `consume` of 0.4.0 | 895,748 | Paused: the first sink pair, a zone, a source with a sink, each whole role, all nodes. Killed: that pair. Wiped: a source beside a killed processor, a zone, a sink while all nodes were killed |
 | Hashed job with two crosses and 31 values under `keep_latest: 8`, 4 sources, 6e03cac5; one `consume` of 0.4.0. Only the processors had the optimizing compiler | 534,420 | The training pair paused, and killed. Wiped: one of its sinks beside a killed controller, a zone, a source while all nodes were killed. A backup under load, with a training sink paused |
 | The same, restored at offset 293,640 | 284,725 more | The training pair killed, and a zone wiped |
+| Dense job under `handoff`, 3 sources, 9a83e142; compilers as for the hashed job | 173,070 | Paused: a source, a zone, a source with a sink, all sinks. Killed: a source |
 
 | Promise | Check |
 | --- | --- |
-| P1, P2, P10 | Each acknowledged event has one result, offsets are consecutive, and a reopened producer id has every acknowledged event. Both releases' `consume` and two Python subscribers get the same bits. In the dense run, 566,999 retained results were read again from each side of the pairs. Acknowledgements and output continue while a zone is down |
+| P1, P2, P10 | Each acknowledged event has one result, offsets are consecutive, and a reopened producer id has every acknowledged event. Both releases' `consume` and two Python subscribers get the same bits. In the first run, 566,999 retained results were read again from each side of the pairs. Acknowledgements and output continue while a zone is down |
 | P3 | Producer order, and a later micro-batch than every earlier acknowledgement |
-| P4, P6 | SGD with hashed weights, crosses and expiry, written from the manual, gives each version and probability; the worst error was 1.2e-15. `replay` gives the bits of all three histories, and an extended-precision checker accepts the dense one |
+| P4, P6 | SGD with hashed weights, crosses and expiry, written from the manual, gives each version and probability; the worst error was 1.2e-15. `replay` gives the bits of all four histories, and an extended-precision checker accepts the first |
 | P11 | The backup has every event that was acknowledged before it started. Its 172,847 results and the producers' sequences are those of the original at one offset, and the later predictions continue from that model |
 
-The checker detected eight doctored copies of the dense record: a missing, a repeated and an overtaking event, a violation of real-time order, a forgotten acknowledgement,
+The checker detected eight doctored copies of the first record: a missing, a repeated and an overtaking event, a violation of real-time order, a forgotten acknowledgement,
 one bit that differs between readers, a stale version, and a probability off by 3e-9.
 
-A first dense run was abandoned after two faults: it ran both releases' `produce`, and that of 0.4.0 refused the newer one's cursors without sending anything, as [documented](../docs/upgrading.md#from-040-or-earlier).
-The commands of 0.4.0 used a copy of `cluster.yaml` without zones and hashed columns. The dense run had the plan `auto`, whose choices were not recorded.
+An earlier dense run was abandoned after two faults: it ran both releases' `produce`, and that of 0.4.0 refused the newer one's cursors without sending anything, as [documented](../docs/upgrading.md#from-040-or-earlier).
+The commands of 0.4.0 used a copy of `cluster.yaml` without zones and hashed columns. The first run had the plan `auto`, whose choices were not recorded.
 
 Not checked: power loss, partitions, old disks, filters, job updates, optimizers other than `sgd`, a subscriber that runs through a restore, and full load.
