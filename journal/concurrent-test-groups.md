@@ -3,7 +3,7 @@
 ## Problem
 
 `.ci/run` took 41 minutes on 32 cores. Surefire distributes only top-level classes, so 115 Kafka tests ran in one JVM, and
-Maven ran the modules in sequence, in four JVMs each. The goal was 15 minutes. **It is missed: a run takes 22 minutes.**
+Maven ran the modules in sequence, in four JVMs each. The goal was 15 minutes. **It is missed: a run took 22 minutes, and [now takes 27](#after-the-cheaper-event-path).**
 
 ## Decision
 
@@ -36,6 +36,22 @@ cannot help. The remedies are fewer cluster starts, and nodes that cost less wit
 These are single runs on a busy machine. The Kafka group uses the last row. The caches gain too little to tie the Java tests to the packaged jars.
 
 Over ten classes took 5 to 8 minutes under that saturation, so the limit per class is 10 minutes and not the intended 6.
+
+## After the cheaper event path
+
+A run of e241bd82 passed 4,030 tests in 27 minutes, with another cluster on 4 of the cores during its first 5. The builds took about 5 minutes, the groups 20 and the timed tests 2.
+
+**Wrong guess:** that cheaper idle nodes would shorten it. An idle cluster fell from 0.95 to about 0.5 cores, but its start rose from 62 to about 90 CPU seconds (single runs, the second on a busier machine), since controllers now use the optimizing compiler and
+processors the vector kernels. There are also 220 more tests, and the new ones for backups, hashed columns and certificates start clusters.
+
+| Change | Outcome |
+| --- | --- |
+| Quick-starting nodes for the tests of the file, job and monitoring commands too; 9 JVMs for those and Kafka's, 4 for the tests of nodes, 8 for the simulation | The four groups end within 3 minutes of each other |
+| The JVM's default compile thresholds and no huge pages for quick-starting nodes | 48 instead of 52 CPU seconds for a start and 10 s. Not kept |
+| The limit per class | Removed. Beside other load, nine classes exceeded 10 minutes, and without it one Kafka class took 11. It measured the machine's load, and `.ci/run` still lists the slowest classes |
+
+A run beside other load took 35 minutes and had two failures. `BackupCommandsTest` deleted its `cluster.yaml`, which released its ports to another test; it now restores into another directory.
+In `IsolatedBrokerTest`, a Kafka producer timed out after 60 s while it waited for a producer id. The cause is unknown, and the test is unchanged.
 
 ## Not tried
 
