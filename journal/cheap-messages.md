@@ -12,12 +12,12 @@ The goal was 40% less at both rates, and 1.6 times the highest rate. A skeleton 
 | Nodes' CPU time at 6 million/s, relative | 1 | 0.6 | 0.5 | 0.68 | Missed |
 | The same at 1.5 million/s | 1 | 0.6 | 0.4 | 0.62 | Missed |
 | Median at 1.5 million/s | 17.0 ms | No higher | 10 ms | 15.7 ms | Met, but not the goal |
-| Highest rate with a p99.9 within 200 ms | 6 million | 9.6 million, for 10 minutes | 12 million | Saturated at 8.9 million (98002cca) | Missed |
-| The same for `gaussian` | Under 3 million | 80% of the disk's roofline | | Saturated at 3.9 million (98002cca) | Not shown |
-| Recovery from a pause of all processors for 2.5 s, at 6 million/s | Over 11 s | 5 s | 3 s | 7.0 s in the best of [three earlier runs](#steps) | Missed |
+| Highest rate with a p99.9 within 200 ms | 6 million | 9.6 million, for 10 minutes | 12 million | 7 million, for 25 s | Missed |
+| The same for `gaussian` | Under 3 million | 80% of the disk's roofline | | 3.5 million for 15 s, which is 62% | Missed |
+| Recovery from a pause of all processors for 2.5 s, at 6 million/s | Over 11 s | 5 s | 3 s | 4.9 s; 10.6 s with a steal of 3.1 | Met in one run of two |
 | Longest gap in 30 kills and restarts, and in 30 minutes of `chaos` | 28; 68 ms | 50 ms | | | Not measured |
 
-The comparison at label share 1.0, TLS and a round against Kafka plus Flink were not measured either.
+A run of 10 minutes and a round against Kafka plus Flink were not measured either.
 
 ## Method
 
@@ -47,6 +47,30 @@ The ratios of the medians are 0.62 and 0.68. At 6 million/s the steal favoured t
 
 **What did not improve.** The latency at 6 million/s is no lower. Against 0.4.0's first two runs, the median commit fell from 5.6 and 7.7 ms to 2.9 to 3.5, but the queue rose from 3.2 to 4.8, and storing from 5.8 and 6.6 to 6.8 to 7.7.
 That fits the [larger runs](source-path.md#per-run). A whole measurement also took 123 to 130 s instead of 104 to 116, with the same 65 s of load. The processors' [more expensive start](processor-kernels.md#what-it-costs) is the likely cause; the start was not timed alone.
+
+## Other loads
+
+One run each at 06b0c68a, all on one machine. Runs with 400 processors lasted 25 s. Those with 100 lasted 15 s, after 30 s of warm-up. The label share is 0.02 unless stated.
+
+| Million events/s | Options | Processor count | Controllers | Processors | Sinks | Sources | Nodes | `bench` | p50, ms | p99.9, ms | Worst, ms | Gap, ms | Steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 7 | | 400 | 91 | 511 | 429 | 865 | 1,896 | 906 | 34.4 | 69 | 87 | 28 | 0.15 |
+| 8 | | 400 | 75 | 411 | 648 | 678 | 1,811 | 665 | **Refusals** | | | 81 | 1.68 |
+| 6 | `--label-share 1.0` | 400 | 90 | 494 | 403 | 1,024 | 2,011 | 868 | 34.4 | 58 | 69 | 28 | 0.02 |
+| 1.5 | `--tls` | 400 | 284 | 931 | 716 | 1,291 | 3,222 | 1,073 | 17.6 | 109 | 136 | **90** | 0.00 |
+| 6 | `--tls` | 400 | 94 | 524 | 730 | 916 | 2,264 | 913 | **2,734** | 4,829 | 4,841 | 45 | 1.04 |
+| 3 | `--data gaussian` | 100 | 190 | 917 | 766 | 1,716 | 3,590 | 1,124 | 38.4 | 96 | 109 | 41 | 0.02 |
+| 3.5 | `--data gaussian --disk-roofline` | 100 | 168 | 941 | 782 | 1,746 | 3,637 | 1,111 | 54.0 | 136 | 145 | 41 | 0.05 |
+| 1.5 | `--fault kill --fault-node sink-0 --fault-count 2 --fault-at 5` | 100 | 267 | 688 | 529 | 1,127 | 2,610 | 975 | 16.0 | 44 | 54 | 38 | 0.00 |
+| 1.5 | The same, and `--hashed` | 100 | 273 | 720 | 886 | 1,152 | 3,031 | 1,261 | 19.9 | 51 | 61 | 34 | 0.00 |
+| 6 | `--pause-all 2.5 --fault-at 5`: recovery in **10.6 s** | 400 | 92 | 651 | 527 | 975 | 2,245 | 981 | 285 | 3,342 | 3,363 | 2,372 | 3.11 |
+| 6 | The same: recovery in 4.9 s | 400 | 86 | 568 | 445 | 914 | 2,013 | 910 | 33.4 | 2,650 | 2,658 | 2,482 | 0.04 |
+
+- **At 8 million/s the output fell to 3.8 million/s**, about half of what the same machine sustained, and 126 million events were refused. No other run had a refusal. The steal may have started the overload, but does not explain that loss of capacity. No profile was taken.
+  The sinks were unusually expensive in this run and in the other with a long backlog, that with TLS. They sync results while the subscriber lags, so that is the first thing to check.
+- **TLS** took about a quarter more CPU time at 1.5 million/s than the runs without it on another machine, where `bench` was also a fifth cheaper. The gap of 90 ms exceeds P5's 50; the p99.9 of storing was 57 ms instead of 6 to 8.
+  At 6 million/s the run delivered 6.8 million/s, so it was draining a backlog from its warm-up.
+- **The disk's roofline** was 2.0 GB/s, or 5.66 million `gaussian` events/s.
 
 ## Steps
 
@@ -84,4 +108,5 @@ The figures for roles come from the runs above. The others come from the profile
 - **Raw frames in pooled buffers** were [not built](role-loop.md#not-built), because the profile bounds their gain at 4.5%.
 - **The highest rate** is also limited by `bench`, which takes 870 ns per event on the same cores, as much as the sources. [Packing](processor-kernels.md#left) is still scalar.
 - **The median** of 15.7 ms has 4.9 ms in the queue, 2.3 in storing, 2.3 in processing and 1.7 in the commit.
+- **Overload.** The output must not fall below the sustainable rate, as it did [at 8 million/s](#other-loads).
 - **Recovery.** An overloaded holder's runs are [dispatched twice](run-bookkeeping.md#open).

@@ -65,5 +65,7 @@ One run of `bench --hashed` at 1.5 million events/s with 2% labels, 10 processor
 | Sink: serializing the table for checkpoints | 5% |
 | Source: selecting and checking the hashed columns | at most 6% |
 
+On [an otherwise idle machine](cheap-messages.md#other-loads), with one sink killed, the nodes took 3,031 ns per event instead of 2,610, and the median was 20 ms instead of 16. That is one run each.
+
 A copy of the weights in one flat array for each worker, which follows the changed chunks, should have halved the lookups. It did not: in seven alternating rounds on the same machine,
 it took 134 to 195 ns per event, against 140 to 203. `experiments/hashed-columns/flat-weights.patch` has it.

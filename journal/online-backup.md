@@ -36,9 +36,21 @@ The worst latency of each phase, in ms:
 | One of about 900 MB, during which a sink is killed | 92 | 843 | 131 |
 
 In runs 1 and 3 no result was later than 200 ms during a backup. Run 2 missed that, as did its phase without a backup, and its last backup did not finish within the run's time limit.
-The killed controller was not necessarily the leader. The limit remains to be shown on a quiet machine.
+The killed controller was not necessarily the leader.
 
 Two earlier runs had no phases. Without any backup the worst latency was 462 ms. The other was overloaded from its warm-up on, reached 4.5 s, and drained while its backup ran.
+
+**On an otherwise idle 32-core machine**, one run of the same script at 06b0c68a stayed within 200 ms in every phase, with no wrong or refused result. Its last backup passed `cluster restore --dry-run`.
+
+| Phase | p99.9, ms | Worst, ms | Gap, ms | Duration of the backup, s |
+| --- | --- | --- | --- | --- |
+| No backup | 26 | 29 | 18 | |
+| Three small backups | 66 | 71 | 48 | 2.8 in all |
+| A subscription stops reading; no backup | 30 | 34 | 19 | |
+| A backup of 10 million results | 31 | 34 | 21 | 3.3 |
+| One of 15 million (287 MB), during which a controller is killed | 75 | 81 | 49 | 4.2 |
+| One of 22 million (412 MB), during which a sink is killed | 111 | 124 | 55 | 6.3 |
+| Afterwards | 67 | 96 | 30 | |
 
 ## Speed
 
