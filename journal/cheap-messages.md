@@ -11,13 +11,14 @@ The goal was 40% less at both rates, and 1.6 times the highest rate. A skeleton 
 | --- | --- | --- | --- | --- | --- |
 | Nodes' CPU time at 6 million/s, relative | 1 | 0.6 | 0.5 | 0.68 | Missed |
 | The same at 1.5 million/s | 1 | 0.6 | 0.4 | 0.62 | Missed |
+| The same at label share 1.0, with 100 processors | 1 | 0.6 | 0.4 | 0.65 | Missed |
 | Median at 1.5 million/s | 17.0 ms | No higher | 10 ms | 15.7 ms | Met, but not the goal |
-| Highest rate with a p99.9 within 200 ms | 6 million | 9.6 million, for 10 minutes | 12 million | 7 million, for 25 s | Missed |
+| Highest rate with a p99.9 within 200 ms | 6 million | 9.6 million, for 10 minutes | 12 million | 8 million for 25 s, in one run of two | Missed |
 | The same for `gaussian` | Under 3 million | 80% of the disk's roofline | | 3.5 million for 15 s, which is 62% | Missed |
 | Recovery from a pause of all processors for 2.5 s, at 6 million/s | Over 11 s | 5 s | 3 s | 4.9 s; 10.6 s with a steal of 3.1 | Met in one run of two |
 | Longest gap in 30 kills and restarts, and in 30 minutes of `chaos` | 28; 68 ms | 50 ms | | | Not measured |
 
-A run of 10 minutes and a round against Kafka plus Flink were not measured either.
+A run of 10 minutes, 0.4.0 at 6 million/s with label share 1.0, and a round against Kafka plus Flink were not measured either.
 
 ## Method
 
@@ -48,14 +49,28 @@ The ratios of the medians are 0.62 and 0.68. At 6 million/s the steal favoured t
 **What did not improve.** The latency at 6 million/s is no lower. Against 0.4.0's first two runs, the median commit fell from 5.6 and 7.7 ms to 2.9 to 3.5, but the queue rose from 3.2 to 4.8, and storing from 5.8 and 6.6 to 6.8 to 7.7.
 That fits the [larger runs](source-path.md#per-run). A whole measurement also took 123 to 130 s instead of 104 to 116, with the same 65 s of load. The processors' [more expensive start](processor-kernels.md#what-it-costs) is the likely cause; the start was not timed alone.
 
+### Label share 1.0
+
+`--rate 1500000 --label-share 1.0 --processors 100 --warm-up 30 --duration 15`, with the builds alternating. The ratio of the medians is 0.65.
+
+| Build | Controllers | Processors | Sinks | Sources | Nodes | Ratio | `bench` | p50, ms | p99.9, ms | Worst, ms | Gap, ms | Steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.4.0 | 631 | 1,225 | 1,179 | 1,900 | 4,935 | | 1,124 | 20.0 | 50 | 62 | 20 | 0.06 |
+| 06b0c68a | 298 | 699 | 704 | 1,307 | 3,008 | 0.610 | 961 | 17.4 | 29 | 33 | 16 | 0.01 |
+| 0.4.0 | 532 | 1,056 | 997 | 1,665 | 4,250 | | 999 | 18.4 | 31 | 38 | 17 | 0.01 |
+| 06b0c68a | 270 | 641 | 635 | 1,226 | 2,772 | 0.652 | 886 | 16.8 | 28 | 34 | 17 | 0.00 |
+| 0.4.0 | 515 | 1,025 | 954 | 1,620 | 4,115 | | 948 | 17.8 | 30 | 37 | 18 | 0.00 |
+| 06b0c68a | 257 | 619 | 598 | 1,160 | 2,634 | 0.640 | 856 | 16.4 | 26 | 31 | 16 | 0.00 |
+
 ## Other loads
 
-One run each at 06b0c68a, all on one machine. Runs with 400 processors lasted 25 s. Those with 100 lasted 15 s, after 30 s of warm-up. The label share is 0.02 unless stated.
+One run each at 06b0c68a, all on one machine except the second at 8 million/s. Runs with 400 processors lasted 25 s. Those with 100 lasted 15 s, after 30 s of warm-up. The label share is 0.02 unless stated.
 
 | Million events/s | Options | Processor count | Controllers | Processors | Sinks | Sources | Nodes | `bench` | p50, ms | p99.9, ms | Worst, ms | Gap, ms | Steal |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | 7 | | 400 | 91 | 511 | 429 | 865 | 1,896 | 906 | 34.4 | 69 | 87 | 28 | 0.15 |
 | 8 | | 400 | 75 | 411 | 648 | 678 | 1,811 | 665 | **Refusals** | | | 81 | 1.68 |
+| 8 | | 400 | 90 | 506 | 422 | 852 | 1,869 | 890 | 33.4 | 75 | 85 | 34 | 0.03 |
 | 6 | `--label-share 1.0` | 400 | 90 | 494 | 403 | 1,024 | 2,011 | 868 | 34.4 | 58 | 69 | 28 | 0.02 |
 | 1.5 | `--tls` | 400 | 284 | 931 | 716 | 1,291 | 3,222 | 1,073 | 17.6 | 109 | 136 | **90** | 0.00 |
 | 6 | `--tls` | 400 | 94 | 524 | 730 | 916 | 2,264 | 913 | **2,734** | 4,829 | 4,841 | 45 | 1.04 |
@@ -66,7 +81,7 @@ One run each at 06b0c68a, all on one machine. Runs with 400 processors lasted 25
 | 6 | `--pause-all 2.5 --fault-at 5`: recovery in **10.6 s** | 400 | 92 | 651 | 527 | 975 | 2,245 | 981 | 285 | 3,342 | 3,363 | 2,372 | 3.11 |
 | 6 | The same: recovery in 4.9 s | 400 | 86 | 568 | 445 | 914 | 2,013 | 910 | 33.4 | 2,650 | 2,658 | 2,482 | 0.04 |
 
-- **At 8 million/s the output fell to 3.8 million/s**, about half of what the same machine sustained, and 126 million events were refused. No other run had a refusal. The steal may have started the overload, but does not explain that loss of capacity. No profile was taken.
+- **In the first run at 8 million/s the output fell to 3.8 million/s**, about half of what the same machine sustained, and 126 million events were refused. No other run had a refusal. The steal may have started the overload, but does not explain that loss of capacity. No profile was taken.
   The sinks were unusually expensive in this run and in the other with a long backlog, that with TLS. They sync results while the subscriber lags, so that is the first thing to check.
 - **TLS** took about a quarter more CPU time at 1.5 million/s than the runs without it on another machine, where `bench` was also a fifth cheaper. The gap of 90 ms exceeds P5's 50; the p99.9 of storing was 57 ms instead of 6 to 8.
   At 6 million/s the run delivered 6.8 million/s, so it was draining a backlog from its warm-up.
