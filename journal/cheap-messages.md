@@ -114,6 +114,11 @@ Each change has its own entry, with its gain alone where that was measured:
 | Processors | [Vector kernels](processor-kernels.md), [idle and spare processors](spare-processors.md) |
 | Sinks | [Runs in scoring](run-bookkeeping.md), [one training pair](training-pair.md) |
 
+## A profile of an overload
+
+9.6 million events/s were offered to e241bd82 with 80 processors, on 32 cores of which the host withheld 5. It delivered 6.0 million. The sources took 43% of the nodes' time, the sinks 26% and the processors 26%.
+TCP took 17% of it, wake-ups 8%, and copies and checksums 11%. The sinks' disk threads had 4% of their samples, so this run does not show the cause of the halved output at 8 million.
+
 ## What remains
 
 The figures for roles come from the runs above. The others come from the profiles of the linked entries, which were taken on a shared machine before the last changes.
