@@ -16,7 +16,7 @@ The goal was 40% less at both rates, and 1.6 times the highest rate. A skeleton 
 | Highest rate with a p99.9 within 200 ms | 6 million | 9.6 million, for 10 minutes | 12 million | 8 million for 25 s, in one run of two | Missed |
 | The same for `gaussian` | Under 3 million | 80% of the disk's roofline | | 3.5 million for 15 s, which is 62% | Missed |
 | Recovery from a pause of all processors for 2.5 s, at 6 million/s | Over 11 s | 5 s | 3 s | 4.9 s; 10.6 s with a steal of 3.1 | Met in one run of two |
-| Longest gap in 30 kills and restarts, and in 30 minutes of `chaos` | 28; 68 ms | 50 ms | | | Not measured |
+| Longest gap in 30 kills and restarts, and in 30 minutes of `chaos` | 28; 68 ms | 50 ms | | 47 ms in 32 kills and restarts: one run of e241bd82 with 20 processors, at 1.5 million/s and a steal of 2.2 | Met in that run; `chaos` was not run |
 
 A run of 10 minutes, 0.4.0 at 6 million/s with label share 1.0, and a round against Kafka plus Flink were not measured either.
 
