@@ -2,6 +2,8 @@ package io.ecstream.server.holder;
 
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeConfig;
+import io.ecstream.server.dispatch.DispatchStages;
+import io.ecstream.server.dispatch.SinkReports;
 import io.ecstream.server.membership.ClusterView;
 import io.ecstream.server.membership.MemberReporter;
 import io.ecstream.server.metadata.HistoryEnvironment;
@@ -51,10 +53,8 @@ public final class NodeServices {
     view = new ClusterView(environment, config);
     copyReports = new CopyReports(environment, replica);
     copyReports.addContributor(holder::describeCopies);
-    ProcessorPool.Choice connected =
-        new ProcessorPool.Choice(environment.getNetwork()::isConnected, "");
-    copyReports.addContributor(
-        report -> report.setCanDispatch(stages.loader().hasProcessors(connected)));
+
+    copyReports.addContributor(report -> report.setCanDispatch(stages.canDispatch()));
     copyCounter = new CopyCounter(environment, replica, view, copyReports);
     lossDetector = new InputLossDetector(environment, replica, holder, copyReports);
     replacer = new HolderReplacer(environment.getNodeId(), view, replica, liveness, copyReports);
@@ -101,7 +101,7 @@ public final class NodeServices {
 
   /** Returns whether labelled rows wait here for their model. */
   public boolean isUpdateChainBehind() {
-    return stages.dispatcher().isUpdateChainBehind(environment.getNanoTime());
+    return stages.isUpdateChainBehind();
   }
 
   public SinkReports getSinkReports() {
@@ -135,20 +135,11 @@ public final class NodeServices {
       case STORE_RECORD -> holder.handleStoreRecord(senderId, message.getStoreRecord());
       case FETCH_RECORD -> holder.handleFetchRecord(senderId, message.getFetchRecord().getId());
       case SURVEY_REQUEST -> surveyResponder.handleRequest(senderId, message.getSurveyRequest());
-      case SINK_PROGRESS ->
-          sinkReports.recordProgress(
-              senderId, message.getSinkProgress(), environment.getNanoTime());
-      case DISPATCH_REQUEST ->
-          stages
-              .planner()
-              .handleRequest(senderId, message.getDispatchRequest(), environment.getNanoTime());
-      case MODEL_VERSIONS -> stages.dispatcher().handleVersions(message.getModelVersions());
-      case HANDOFF -> stages.dispatcher().handleHandoff(message.getHandoff());
       case PING -> environment.getNetwork().send(senderId, PeerMonitor.PONG);
-      default -> {}
+      default -> stages.handleMessage(senderId, message);
     }
     view.followMembership(replica.getState().getMembers().getMembership());
-    if (stages.skipCount() != replica.getState().getSkips().getHistory().getCount()) {
+    if (stages.getSkipCount() != replica.getState().getSkips().getHistory().getCount()) {
       stages = createStages(view.getConfig());
       lossDetector.clearLoss();
     }
@@ -167,11 +158,7 @@ public final class NodeServices {
     if (storage.payloadLog().isWritable()) {
       replacer.poll(nowNanos);
     }
-    stages.planner().poll(nowNanos);
-    stages
-        .dispatcher()
-        .poll(pair -> sinkReports.getPair(pair).getFastest().getNextBatch(), nowNanos);
-
+    stages.poll(nowNanos);
     replica.poll(nowNanos);
     holder.poll(nowNanos);
     if (copyReports.poll(nowNanos)) {
@@ -185,12 +172,11 @@ public final class NodeServices {
   }
 
   private DispatchStages createStages(ClusterConfig config) {
-    return DispatchStages.createStages(
-        nodeEnvironment, config, replica, holder.getStore(), sinkReports);
+    return new DispatchStages(nodeEnvironment, config, replica, holder.getStore(), sinkReports);
   }
 
   private void replaceConfig(ClusterConfig config) {
-    stages.loader().replaceConfig(config);
+    stages.replaceConfig(config);
     List<NodeConfig> peers = CopyPlacement.listPeers(config, environment.getNodeId());
     liveness.replaceNodes(peers, environment.getNanoTime());
     copyReports.replacePeers(

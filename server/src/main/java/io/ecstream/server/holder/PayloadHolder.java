@@ -2,6 +2,7 @@ package io.ecstream.server.holder;
 
 import static io.ecstream.server.runtime.Timeouts.PAYLOAD_RECLAIM_INTERVAL_NANOS;
 
+import io.ecstream.server.dispatch.SinkReports;
 import io.ecstream.server.metadata.BacklogCharge;
 import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.metadata.BatchSpan;

@@ -2,6 +2,7 @@ package io.ecstream.server.holder;
 
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import io.ecstream.server.dispatch.PayloadSource;
 import io.ecstream.server.runtime.Checksums;
 import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.storage.RecordLog;
@@ -26,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * Payload records by id: on disk, and some also in a {@link PayloadCache}. A record's key in the
  * log is a {@link RecordReference} with its id and checksum.
  */
-final class PayloadStore {
+final class PayloadStore implements PayloadSource {
   private static final Logger LOGGER = LoggerFactory.getLogger(PayloadStore.class);
 
   private static final class Entry {
@@ -146,11 +147,8 @@ final class PayloadStore {
     }
   }
 
-  /**
-   * Loads a payload; {@code completion}, which may run at once, gets empty unless it is here and
-   * matches the checksum of {@code reference}.
-   */
-  void loadPayload(RecordReference reference, Consumer<Optional<ByteString>> completion) {
+  @Override
+  public void loadPayload(RecordReference reference, Consumer<Optional<ByteString>> completion) {
     Entry entry = findEntry(reference.getId(), reference.getChecksum());
     ByteString cached = cache.findPayload(reference.getId());
     if (entry != null && cached != null) {
@@ -163,8 +161,8 @@ final class PayloadStore {
     }
   }
 
-  /** Reads a payload into the cache, if that has room and lacks it. */
-  void prefetchPayload(RecordReference reference) {
+  @Override
+  public void prefetchPayload(RecordReference reference) {
     Entry entry = findEntry(reference.getId(), reference.getChecksum());
     if (entry != null
         && entry.stored != null

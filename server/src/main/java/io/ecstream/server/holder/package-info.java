@@ -1,6 +1,5 @@
 /**
- * The payload records of a source or sink. {@code PayloadHolder} stores and repairs them, and
- * {@code DispatchPlanner}, {@code DispatchLoader} and {@code Dispatcher} send their coded pieces to
- * the {@code processor} role.
+ * The payload records of a source or sink. {@code PayloadHolder} stores and repairs them, and the
+ * {@code dispatch} package sends their events to be scored.
  */
 package io.ecstream.server.holder;

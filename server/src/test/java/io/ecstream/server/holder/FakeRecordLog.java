@@ -10,7 +10,7 @@ import java.util.Queue;
 import java.util.function.Consumer;
 
 /** A log whose appends and reads complete when the test says so. */
-final class FakeRecordLog implements RecordLog {
+public final class FakeRecordLog implements RecordLog {
   record FakeRecord(ByteString key, ByteString value) implements StoredRecord {
     @Override
     public ByteString getKey() {
@@ -33,7 +33,7 @@ final class FakeRecordLog implements RecordLog {
   private final List<StoredRecord> recoveredRecords;
   private final Queue<Runnable> pendingReads = new ArrayDeque<>();
 
-  FakeRecordLog(StoredRecord... recoveredRecords) {
+  public FakeRecordLog(StoredRecord... recoveredRecords) {
     this.recoveredRecords = List.of(recoveredRecords);
   }
 

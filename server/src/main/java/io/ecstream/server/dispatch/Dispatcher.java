@@ -1,12 +1,12 @@
-package io.ecstream.server.holder;
+package io.ecstream.server.dispatch;
 
 import static io.ecstream.server.runtime.Timeouts.CHAIN_WAIT_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.PIECE_TIMEOUT_NANOS;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.config.ClusterConfig;
-import io.ecstream.server.holder.DispatchEncoder.LoadedBatch;
-import io.ecstream.server.holder.DispatchLoader.Purpose;
+import io.ecstream.server.dispatch.DispatchEncoder.LoadedBatch;
+import io.ecstream.server.dispatch.DispatchLoader.Purpose;
 import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.metadata.JobCatalog;
 import io.ecstream.server.payload.HashedRows;

@@ -1,4 +1,4 @@
-package io.ecstream.server.holder;
+package io.ecstream.server.dispatch;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.core.model.Learner;

@@ -1,6 +1,6 @@
-package io.ecstream.server.holder;
+package io.ecstream.server.dispatch;
 
-import io.ecstream.server.holder.DispatchEncoder.LoadedBatch;
+import io.ecstream.server.dispatch.DispatchEncoder.LoadedBatch;
 import io.ecstream.server.payload.HashedRows;
 import io.ecstream.server.runtime.Network;
 import io.ecstream.server.wire.Manifest;

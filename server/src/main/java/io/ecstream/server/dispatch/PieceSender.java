@@ -1,9 +1,9 @@
-package io.ecstream.server.holder;
+package io.ecstream.server.dispatch;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.core.coding.ErasureCode;
-import io.ecstream.server.holder.DispatchEncoder.LoadedBatch;
+import io.ecstream.server.dispatch.DispatchEncoder.LoadedBatch;
 import io.ecstream.server.payload.Rows;
 import io.ecstream.server.runtime.Network;
 import io.ecstream.server.wire.ModelVersion;

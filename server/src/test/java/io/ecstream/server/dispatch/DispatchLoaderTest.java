@@ -1,4 +1,4 @@
-package io.ecstream.server.holder;
+package io.ecstream.server.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,7 +7,8 @@ import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.Settings;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
-import io.ecstream.server.holder.DispatchLoader.Purpose;
+import io.ecstream.server.dispatch.DispatchLoader.Purpose;
+import io.ecstream.server.holder.FakeRecordLog;
 import io.ecstream.server.metadata.JobCodec;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.MetadataState;
@@ -23,8 +24,11 @@ import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.RecordReference;
 import io.ecstream.server.wire.SinkPairState;
 import io.ecstream.server.wire.Trainer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 final class DispatchLoaderTest {
@@ -34,6 +38,18 @@ final class DispatchLoaderTest {
           .setChecksum(Checksums.computeCrc32c(PAYLOAD))
           .addHolderIds("source-0")
           .build();
+
+  private static final class DelayedPayloads implements PayloadSource {
+    final List<Consumer<Optional<ByteString>>> completions = new ArrayList<>();
+
+    @Override
+    public void loadPayload(RecordReference reference, Consumer<Optional<ByteString>> completion) {
+      completions.add(completion);
+    }
+
+    @Override
+    public void prefetchPayload(RecordReference reference) {}
+  }
 
   private final Job job = Job.withDefaults(List.of(new Feature("x", 0, 1)));
 
@@ -55,14 +71,13 @@ final class DispatchLoaderTest {
         new SimulatedProcess(
             "source-0", new Scheduler(), random, network, new SimulatedDisk(random, 0));
     MetadataReplica replica = new MetadataReplica(process, config, new FakeRecordLog());
-    FakeRecordLog log =
-        new FakeRecordLog(new FakeRecordLog.FakeRecord(RECORD.toByteString(), PAYLOAD));
+    DelayedPayloads payloads = new DelayedPayloads();
     DispatchLoader loader =
         new DispatchLoader(
             process,
             config,
             replica,
-            new PayloadStore(log, 1 << 20, _ -> {}),
+            payloads,
             new SinkReports(),
             new Dispatcher(
                 process, config, replica.getJobs(), () -> replica.getState().getOrder()));
@@ -78,7 +93,7 @@ final class DispatchLoaderTest {
     assertThat(network.takeMessages("sink-0")).isEmpty();
 
     replica.handleSnapshot(createSnapshot(2));
-    log.finishReads();
+    payloads.completions.forEach(completion -> completion.accept(Optional.of(PAYLOAD)));
 
     assertThat(network.takeMessages("sink-0"))
         .flatMap(message -> message.getManifests().getMissingBatchesList())

@@ -1,4 +1,4 @@
-package io.ecstream.server.holder;
+package io.ecstream.server.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.ecstream.server.holder;
+package io.ecstream.server.dispatch;
 
 import io.ecstream.core.model.Learner;
 import io.ecstream.server.wire.OrderedBatch;

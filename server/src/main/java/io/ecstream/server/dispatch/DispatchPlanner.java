@@ -1,12 +1,12 @@
-package io.ecstream.server.holder;
+package io.ecstream.server.dispatch;
 
 import static io.ecstream.server.runtime.Timeouts.REQUEST_DEDUPLICATION_TIMEOUT_NANOS;
 
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.core.plan.Plan;
 import io.ecstream.core.plan.PlanSelector;
-import io.ecstream.server.holder.DispatchLoader.Options;
-import io.ecstream.server.holder.DispatchLoader.Purpose;
+import io.ecstream.server.dispatch.DispatchLoader.Options;
+import io.ecstream.server.dispatch.DispatchLoader.Purpose;
 import io.ecstream.server.metadata.BatchMemory;
 import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.metadata.MetadataReplica;

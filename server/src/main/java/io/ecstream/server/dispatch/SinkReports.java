@@ -1,4 +1,4 @@
-package io.ecstream.server.holder;
+package io.ecstream.server.dispatch;
 
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.SinkProgress;
@@ -17,7 +17,7 @@ public final class SinkReports {
   }
 
   /** Returns the choice of the first active pair that reports, so that all runs follow one plan. */
-  Trainer getTrainer() {
+  public Trainer getTrainer() {
     return trainer;
   }
 

@@ -1,4 +1,4 @@
-package io.ecstream.server.holder;
+package io.ecstream.server.dispatch;
 
 import static io.ecstream.server.runtime.Timeouts.BUSY_POLL_INTERVAL_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,7 +12,7 @@ import io.ecstream.core.model.ReferenceRun;
 import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.protocol.EventPacker;
 import io.ecstream.protocol.v1.EventColumns;
-import io.ecstream.server.holder.DispatchLoader.Purpose;
+import io.ecstream.server.dispatch.DispatchLoader.Purpose;
 import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.metadata.JobCatalog;
 import io.ecstream.server.metadata.MetadataState;

@@ -1,4 +1,4 @@
-package io.ecstream.server.holder;
+package io.ecstream.server.dispatch;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,7 +9,7 @@ import io.ecstream.config.NodeConfig;
 import io.ecstream.config.Settings;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
-import io.ecstream.server.holder.ProcessorPool.RunLoad;
+import io.ecstream.server.dispatch.ProcessorPool.RunLoad;
 import io.ecstream.server.simulation.Scenario;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,10 +1,10 @@
-package io.ecstream.server.holder;
+package io.ecstream.server.dispatch;
 
 import static io.ecstream.server.runtime.Timeouts.SINK_PROGRESS_TIMEOUT_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.protocol.v1.Member;
-import io.ecstream.server.holder.DispatchLoader.Purpose;
+import io.ecstream.server.dispatch.DispatchLoader.Purpose;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.OrderedBatch;

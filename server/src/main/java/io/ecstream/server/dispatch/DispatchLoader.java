@@ -1,4 +1,4 @@
-package io.ecstream.server.holder;
+package io.ecstream.server.dispatch;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.config.ClusterConfig;
@@ -56,7 +56,7 @@ final class DispatchLoader {
 
   private final Environment environment;
   private final MetadataReplica replica;
-  private final PayloadStore store;
+  private final PayloadSource store;
   private final ProcessorPool pool;
   private final SinkSelector sinkSelector;
   private final Dispatcher dispatcher;
@@ -68,7 +68,7 @@ final class DispatchLoader {
       Environment environment,
       ClusterConfig config,
       MetadataReplica replica,
-      PayloadStore store,
+      PayloadSource store,
       SinkReports sinkReports,
       Dispatcher dispatcher) {
     sinkSelector = new SinkSelector(replica::getState, sinkReports);
