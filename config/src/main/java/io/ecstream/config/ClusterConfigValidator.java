@@ -183,7 +183,10 @@ public final class ClusterConfigValidator {
     }
     long filterBytes =
         config.subscriptionOptions().values().stream()
-            .mapToLong(options -> SubscriptionRequests.computeCharge(options.getFilter()))
+            .mapToLong(
+                options ->
+                    SubscriptionRequests.computeCharge(options.getFilter())
+                        * Math.max(1, options.getShardCount()))
             .sum();
     requireCondition(
         filterBytes <= SubscriptionRequests.MAX_FILTER_BYTES,

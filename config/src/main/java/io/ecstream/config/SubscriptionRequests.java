@@ -1,11 +1,13 @@
 package io.ecstream.config;
 
+import io.ecstream.protocol.StreamShards;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
 import io.ecstream.protocol.v1.StreamFilter;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The limits on the options of a subscription, and their form in {@code cluster.yaml}. */
@@ -17,7 +19,7 @@ public final class SubscriptionRequests {
   private static final int MAX_ENTRY_BYTES = 1024;
   private static final int ENTRY_OVERHEAD_BYTES = 32;
   private static final List<String> KEYS =
-      List.of("name", "streams", "stream_prefixes", "unlabelled_only", "max_lag");
+      List.of("name", "streams", "stream_prefixes", "unlabelled_only", "max_lag", "shards");
 
   private SubscriptionRequests() {}
 
@@ -31,6 +33,19 @@ public final class SubscriptionRequests {
       throw new IllegalArgumentException(
           "max_lag must be 0 to 2^63 - 1, found " + request.getMaxLag());
     }
+    if (request.getShardCount() != 0) {
+      validateShardCount(request.getShardCount());
+    }
+  }
+
+  /** Returns {@code shardCount}, or throws IllegalArgumentException if it is out of range. */
+  public static int validateShardCount(long shardCount) {
+    if (shardCount < 1 || shardCount > StreamShards.MAX_SHARD_COUNT) {
+      throw new IllegalArgumentException(
+          "the number of shards must be 1 to %d, found %d"
+              .formatted(StreamShards.MAX_SHARD_COUNT, shardCount));
+    }
+    return (int) shardCount;
   }
 
   /** Returns the number of names and prefixes. With 0, {@code filter} matches every stream. */
@@ -38,7 +53,7 @@ public final class SubscriptionRequests {
     return filter.getNamesCount() + filter.getPrefixesCount();
   }
 
-  /** Returns what {@code filter} counts toward {@link #MAX_FILTER_BYTES}. */
+  /** Returns what {@code filter} counts toward {@link #MAX_FILTER_BYTES}, once per shard. */
   public static long computeCharge(StreamFilter filter) {
     return filter.getSerializedSize() + (long) ENTRY_OVERHEAD_BYTES * countEntries(filter);
   }
@@ -63,15 +78,17 @@ public final class SubscriptionRequests {
     if (!filter.equals(StreamFilter.getDefaultInstance())) {
       request.setFilter(filter);
     }
+    Optional<Long> shardCount = entry.getOptional("shards").map(YamlValue::asLong);
     return value.callWithLocation(
         () -> {
+          shardCount.ifPresent(count -> request.setShardCount(validateShardCount(count)));
           validateRequest(request.build());
           return request.build();
         });
   }
 
   static boolean hasOptions(CreateSubscriptionRequest request) {
-    return request.hasFilter() || request.getMaxLag() != 0;
+    return request.hasFilter() || request.getMaxLag() != 0 || request.getShardCount() != 0;
   }
 
   static Map<String, Object> toEntry(CreateSubscriptionRequest request) {
@@ -81,6 +98,7 @@ public final class SubscriptionRequests {
     entry.put("stream_prefixes", List.copyOf(request.getFilter().getPrefixesList()));
     entry.put("unlabelled_only", request.getFilter().getUnlabelledOnly());
     entry.put("max_lag", request.getMaxLag());
+    entry.put("shards", (long) request.getShardCount());
     entry.values().removeAll(List.of(List.of(), false, 0L));
     return entry;
   }

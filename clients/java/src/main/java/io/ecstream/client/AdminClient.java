@@ -10,6 +10,7 @@ import io.ecstream.protocol.v1.DeleteProducerRequest;
 import io.ecstream.protocol.v1.DeleteProducerResponse;
 import io.ecstream.protocol.v1.DeleteSubscriptionRequest;
 import io.ecstream.protocol.v1.DescribeProducerRequest;
+import io.ecstream.protocol.v1.DivideSubscriptionRequest;
 import io.ecstream.protocol.v1.ExportModelRequest;
 import io.ecstream.protocol.v1.ExportModelResponse;
 import io.ecstream.protocol.v1.FinalizeUpgradeRequest;
@@ -27,6 +28,7 @@ import io.ecstream.protocol.v1.ListSubscriptionsRequest;
 import io.ecstream.protocol.v1.ListSubscriptionsResponse;
 import io.ecstream.protocol.v1.MemberList;
 import io.ecstream.protocol.v1.ModelSummary;
+import io.ecstream.protocol.v1.OpenShardsRequest;
 import io.ecstream.protocol.v1.ProducerDescription;
 import io.ecstream.protocol.v1.ResultsGrpc;
 import io.ecstream.protocol.v1.RollBackModelRequest;
@@ -130,8 +132,8 @@ public final class AdminClient implements AutoCloseable {
   }
 
   /**
-   * Creates a subscription that may have a stream filter and a lag limit, or returns the existing
-   * one. This method sets {@code creation_token} and {@code min_creation_count}.
+   * Creates a subscription that may have a stream filter, shards and a lag limit, or returns the
+   * existing one. This method sets {@code creation_token} and {@code min_creation_count}.
    *
    * @throws OffsetReleasedException if the existing one has expired
    * @throws ClientException if the existing one has other options
@@ -139,13 +141,15 @@ public final class AdminClient implements AutoCloseable {
   public Subscription createSubscription(CreateSubscriptionRequest request)
       throws InterruptedException {
     ListSubscriptionsResponse list = listSubscriptions();
+    Subscription created;
     try {
-      return caller.callMethod(
-          AdminGrpc.getCreateSubscriptionMethod(),
-          request.toBuilder()
-              .setCreationToken(UnaryCaller.createToken())
-              .setMinCreationCount(list.getCreationCount())
-              .build());
+      created =
+          caller.callMethod(
+              AdminGrpc.getCreateSubscriptionMethod(),
+              request.toBuilder()
+                  .setCreationToken(UnaryCaller.createToken())
+                  .setMinCreationCount(list.getCreationCount())
+                  .build());
     } catch (ClientException e) {
       // For a new name, OUT_OF_RANGE reports a limit of the cluster.
       if (UnaryCaller.getRejectionCode(e) == Status.Code.OUT_OF_RANGE
@@ -155,6 +159,57 @@ public final class AdminClient implements AutoCloseable {
       }
       throw e;
     }
+    if (request.getShardCount() != 0 && created.getShardsCount() == 0) {
+      throw new ClientException(
+          "subscription '%s' has no shards: %s"
+              .formatted(request.getName(), UnaryCaller.OLDER_RELEASE_MESSAGE));
+    }
+    return created;
+  }
+
+  /**
+   * Gives a subscription {@code shardCount} shards at its position, unless it has them. That ends
+   * its subscribers. It needs only a certificate that may read the subscription.
+   *
+   * @throws UnknownSubscriptionException if there is none of that name
+   * @throws ClientException if it has another number of shards
+   */
+  public Subscription divideSubscription(String name, int shardCount) throws InterruptedException {
+    return caller.callMethod(
+        ResultsGrpc.getDivideSubscriptionMethod(),
+        DivideSubscriptionRequest.newBuilder()
+            .setSubscription(name)
+            .setShardCount(shardCount)
+            .setExpectedCreationToken(fetchSubscription(name).getCreationToken())
+            .build());
+  }
+
+  /**
+   * Fences the readers of the ascending {@code shardIndexes}, and returns the part with which a
+   * {@link Subscriber} reads them. It needs only a certificate that may read the subscription.
+   *
+   * @throws UnknownSubscriptionException if {@code subscription} does not exist
+   * @throws OffsetReleasedException if it has expired
+   */
+  public SubscriptionPart openShards(String subscription, List<Integer> shardIndexes)
+      throws InterruptedException {
+    long readerToken = UnaryCaller.createToken();
+    try {
+      caller.callMethod(
+          ResultsGrpc.getOpenShardsMethod(),
+          OpenShardsRequest.newBuilder()
+              .setSubscription(subscription)
+              .addAllShardIndexes(shardIndexes)
+              .setReaderToken(readerToken)
+              .build());
+    } catch (ClientException e) {
+      throw switch (UnaryCaller.getRejectionCode(e)) {
+        case NOT_FOUND -> new UnknownSubscriptionException(subscription);
+        case OUT_OF_RANGE -> new OffsetReleasedException(String.valueOf(e.getMessage()));
+        default -> e;
+      };
+    }
+    return new SubscriptionPart(subscription, shardIndexes, readerToken);
   }
 
   /**
@@ -164,11 +219,7 @@ public final class AdminClient implements AutoCloseable {
    */
   public void deleteSubscription(String name) throws InterruptedException {
     // NOT_FOUND also answers the retry of a successful call, so existence is checked separately.
-    Subscription existing =
-        listSubscriptions().getSubscriptionsList().stream()
-            .filter(subscription -> subscription.getName().equals(name))
-            .findAny()
-            .orElseThrow(() -> new UnknownSubscriptionException(name));
+    Subscription existing = fetchSubscription(name);
     try {
       caller.callMethod(
           AdminGrpc.getDeleteSubscriptionMethod(),
@@ -345,5 +396,12 @@ public final class AdminClient implements AutoCloseable {
             .setExpectedSequence(producer.getCommittedSequence())
             .setAllowReuse(allowsReuse)
             .build());
+  }
+
+  private Subscription fetchSubscription(String name) throws InterruptedException {
+    return listSubscriptions().getSubscriptionsList().stream()
+        .filter(subscription -> subscription.getName().equals(name))
+        .findAny()
+        .orElseThrow(() -> new UnknownSubscriptionException(name));
   }
 }

@@ -3,10 +3,11 @@ package io.ecstream.client;
 import io.ecstream.protocol.v1.CommitPositionRequest;
 import io.ecstream.protocol.v1.HistoryToken;
 import io.ecstream.protocol.v1.ResultsGrpc;
+import io.ecstream.protocol.v1.SubscribeRequest;
 import io.grpc.Status;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Commits a subscription's position with one call in flight, and coalesces the rest. Thread-safe.
@@ -14,17 +15,18 @@ import java.util.function.LongSupplier;
 final class PositionCommitter {
   private final UnaryCaller caller;
   private final String subscription;
-  private final LongSupplier creationToken;
+  private final Supplier<SubscribeRequest> acceptedRequest;
   private CompletableFuture<Void> lastCommit = CompletableFuture.completedFuture(null);
   private CompletableFuture<Boolean> delay = CompletableFuture.completedFuture(true);
   private boolean isLastCommitQueued;
   private long requestedOffset;
   private HistoryToken historyToken = HistoryToken.getDefaultInstance();
 
-  PositionCommitter(UnaryCaller caller, String subscription, LongSupplier creationToken) {
+  PositionCommitter(
+      UnaryCaller caller, String subscription, Supplier<SubscribeRequest> acceptedRequest) {
     this.caller = caller;
     this.subscription = subscription;
-    this.creationToken = creationToken;
+    this.acceptedRequest = acceptedRequest;
   }
 
   /** Returns a future that completes when the position is at least {@code nextOffset}. */
@@ -61,10 +63,13 @@ final class PositionCommitter {
 
   private synchronized CompletableFuture<Void> startCall() {
     isLastCommitQueued = false;
+    SubscribeRequest accepted = acceptedRequest.get();
     CommitPositionRequest request =
         CommitPositionRequest.newBuilder()
             .setSubscription(subscription)
-            .setExpectedCreationToken(creationToken.getAsLong())
+            .setExpectedCreationToken(accepted.getExpectedCreationToken())
+            .addAllShardIndexes(accepted.getShardIndexesList())
+            .setReaderToken(accepted.getReaderToken())
             .setNextOffset(requestedOffset)
             .setHistoryToken(historyToken)
             .build();
@@ -79,6 +84,7 @@ final class PositionCommitter {
     return switch (status.getCode()) {
       case NOT_FOUND -> new UnknownSubscriptionException(subscription);
       case OUT_OF_RANGE -> new OffsetReleasedException(CallStatuses.describeStatus(status));
+      case ALREADY_EXISTS -> new SubscriberFencedException(CallStatuses.describeStatus(status));
       default -> failure;
     };
   }

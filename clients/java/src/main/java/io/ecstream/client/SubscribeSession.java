@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +46,7 @@ final class SubscribeSession implements ResultReceiver.Transport, ResultReceiver
   private long firstSkippedOffset = Long.MAX_VALUE;
   private List<String> activeSinks = List.of();
   private volatile boolean isFiltered;
+  private volatile @Nullable SubscriberFencedException fencing;
   private volatile long failoverCount;
   private volatile List<String> unreachableSinks = List.of();
   private volatile String problem = "no response";
@@ -64,6 +66,14 @@ final class SubscribeSession implements ResultReceiver.Transport, ResultReceiver
   /** Completes when a sink accepts the call, with its first offset and creation token. */
   CompletableFuture<SubscribeRequest> getAcceptance() {
     return acceptance;
+  }
+
+  /** Throws once the subscriber is fenced, since its queued results belong to the next reader. */
+  void checkFencing() {
+    SubscriberFencedException failure = fencing;
+    if (failure != null) {
+      throw failure;
+    }
   }
 
   boolean isFiltered() {
@@ -105,6 +115,9 @@ final class SubscribeSession implements ResultReceiver.Transport, ResultReceiver
   void stopSession(RuntimeException failure) {
     isStopped = true;
     List.copyOf(calls.keySet()).forEach(this::cancelCall);
+    if (failure instanceof SubscriberFencedException exception) {
+      fencing = exception;
+    }
     queue.recordFailure(failure);
     acceptance.completeExceptionally(failure);
   }
@@ -197,6 +210,7 @@ final class SubscribeSession implements ResultReceiver.Transport, ResultReceiver
         switch (status.getCode()) {
           case NOT_FOUND -> new UnknownSubscriptionException(subscription);
           case OUT_OF_RANGE -> new OffsetReleasedException(message);
+          case ALREADY_EXISTS -> new SubscriberFencedException(message);
           default -> new ClientException(message);
         });
   }

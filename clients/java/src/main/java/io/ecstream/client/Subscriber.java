@@ -19,6 +19,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * <p>A subscription with a stream filter returns only the matching results, with their global
  * offsets. The cluster advances its position past the others.
  *
+ * <p>A shard is read like a filtered subscription, by one subscriber at a time. Once another has
+ * opened it, polls and commits fail with {@link SubscriberFencedException}.
+ *
  * <p>Once the subscription is deleted, polls and commits fail with {@link
  * UnknownSubscriptionException}, even if another one of its name has been created.
  */
@@ -48,7 +51,7 @@ public final class Subscriber implements AutoCloseable {
         new PositionCommitter(
             new UnaryCaller(channels, config.timeout(), 0, COMMIT_HEDGE_DELAY_MILLIS),
             request.getSubscription(),
-            () -> session.getAcceptance().join().getExpectedCreationToken());
+            () -> session.getAcceptance().join());
     channels.setTickListener(session::handleTick);
   }
 
@@ -59,8 +62,32 @@ public final class Subscriber implements AutoCloseable {
    */
   public static Subscriber open(ClientConfig config, String subscription)
       throws InterruptedException {
-    return openSubscriber(
-        config, SubscribeRequest.newBuilder().setSubscription(subscription).build());
+    return openSubscriber(config, new SubscriptionPart(subscription).toRequest().build());
+  }
+
+  /**
+   * Fences the previous reader of a shard, and opens the shard at its committed position.
+   *
+   * @throws UnknownSubscriptionException if {@code subscription} does not exist
+   * @throws ClientException if it has no shard {@code shardIndex}
+   */
+  public static Subscriber openShard(ClientConfig config, String subscription, int shardIndex)
+      throws InterruptedException {
+    return openSubscriber(config, openPart(config, subscription, shardIndex).toRequest().build());
+  }
+
+  /**
+   * Fences the previous reader of a shard, and continues as {@link #open(ClientConfig, String,
+   * long, String)} does.
+   */
+  public static Subscriber openShard(
+      ClientConfig config,
+      String subscription,
+      int shardIndex,
+      long firstOffset,
+      String historyToken)
+      throws InterruptedException {
+    return open(config, openPart(config, subscription, shardIndex), firstOffset, historyToken);
   }
 
   /**
@@ -86,9 +113,19 @@ public final class Subscriber implements AutoCloseable {
   public static Subscriber open(
       ClientConfig config, String subscription, long firstOffset, String historyToken)
       throws InterruptedException {
+    return open(config, new SubscriptionPart(subscription), firstOffset, historyToken);
+  }
+
+  /**
+   * Like {@link #open(ClientConfig, String, long, String)}. With several shards, the subscriber
+   * returns all their results from {@code firstOffset} on, and a commit applies to each.
+   */
+  public static Subscriber open(
+      ClientConfig config, SubscriptionPart part, long firstOffset, String historyToken)
+      throws InterruptedException {
     return openSubscriber(
         config,
-        createRequest(subscription, firstOffset)
+        createRequest(part, firstOffset)
             .setHistoryToken(HistoryTokens.parseToken(historyToken))
             .build());
   }
@@ -102,7 +139,13 @@ public final class Subscriber implements AutoCloseable {
    */
   public static Subscriber seekToOffset(ClientConfig config, String subscription, long firstOffset)
       throws InterruptedException {
-    return openSubscriber(config, createRequest(subscription, firstOffset).setSeek(true).build());
+    return seekToOffset(config, new SubscriptionPart(subscription), firstOffset);
+  }
+
+  /** Like {@link #seekToOffset(ClientConfig, String, long)}. */
+  public static Subscriber seekToOffset(
+      ClientConfig config, SubscriptionPart part, long firstOffset) throws InterruptedException {
+    return openSubscriber(config, createRequest(part, firstOffset).setSeek(true).build());
   }
 
   /**
@@ -116,6 +159,7 @@ public final class Subscriber implements AutoCloseable {
    */
   public List<ResultColumns> poll(Duration timeout) throws InterruptedException {
     channels.checkMayBlock();
+    session.checkFencing();
     ResultQueue.PolledResults results =
         session.getQueue().takeBatches(TimeUnit.NANOSECONDS.convert(timeout));
     if (results.nextOffset() > nextOffset) {
@@ -193,11 +237,18 @@ public final class Subscriber implements AutoCloseable {
     return new IllegalStateException("the subscriber is closed");
   }
 
-  private static SubscribeRequest.Builder createRequest(String subscription, long firstOffset) {
+  private static SubscriptionPart openPart(ClientConfig config, String subscription, int shardIndex)
+      throws InterruptedException {
+    try (AdminClient admin = new AdminClient(config)) {
+      return admin.openShards(subscription, List.of(shardIndex));
+    }
+  }
+
+  private static SubscribeRequest.Builder createRequest(SubscriptionPart part, long firstOffset) {
     if (firstOffset < 0) {
       throw new IllegalArgumentException("firstOffset must not be negative, found " + firstOffset);
     }
-    return SubscribeRequest.newBuilder().setSubscription(subscription).setFirstOffset(firstOffset);
+    return part.toRequest().setFirstOffset(firstOffset);
   }
 
   private static Subscriber openSubscriber(ClientConfig config, SubscribeRequest request)

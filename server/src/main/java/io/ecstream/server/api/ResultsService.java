@@ -2,9 +2,11 @@ package io.ecstream.server.api;
 
 import io.ecstream.protocol.v1.ActiveNodes;
 import io.ecstream.protocol.v1.CommitPositionRequest;
+import io.ecstream.protocol.v1.DivideSubscriptionRequest;
 import io.ecstream.protocol.v1.ListSinksRequest;
 import io.ecstream.protocol.v1.ListSubscriptionsRequest;
 import io.ecstream.protocol.v1.ListSubscriptionsResponse;
+import io.ecstream.protocol.v1.OpenShardsRequest;
 import io.ecstream.protocol.v1.ResultsGrpc;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
@@ -13,6 +15,7 @@ import io.ecstream.server.admin.MemberRequests;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.security.Caller;
 import io.ecstream.server.sink.ClientConnection;
+import io.ecstream.server.sink.ShardRequests;
 import io.ecstream.server.sink.SinkRequests;
 import io.ecstream.server.sink.SinkRole;
 import io.ecstream.server.sink.SubscriberRequests;
@@ -30,12 +33,14 @@ public final class ResultsService extends ResultsGrpc.ResultsImplBase {
   private final SinkRequests requests;
   private final MemberRequests members;
   private final SubscriberRequests subscriberRequests;
+  private final ShardRequests shardRequests;
 
   public ResultsService(Environment environment, SinkRole sink) {
     this.environment = environment;
     requests = sink.getRequests();
     members = sink.getMemberRequests();
     subscriberRequests = sink.getSubscriberRequests();
+    shardRequests = requests.getShardRequests();
   }
 
   @Override
@@ -63,6 +68,23 @@ public final class ResultsService extends ResultsGrpc.ResultsImplBase {
         environment,
         observer,
         responder -> subscriberRequests.commitPosition(request, connection, responder));
+  }
+
+  @Override
+  public void openShards(OpenShardsRequest request, StreamObserver<Subscription> observer) {
+    if (admitSubscription(request.getSubscription(), observer)) {
+      GrpcResponder.forwardCall(
+          environment, observer, responder -> shardRequests.openShards(request, responder));
+    }
+  }
+
+  @Override
+  public void divideSubscription(
+      DivideSubscriptionRequest request, StreamObserver<Subscription> observer) {
+    if (admitSubscription(request.getSubscription(), observer)) {
+      GrpcResponder.forwardCall(
+          environment, observer, responder -> shardRequests.divideSubscription(request, responder));
+    }
   }
 
   @Override

@@ -366,7 +366,8 @@ public final class MetadataState {
     List<Outcome> outcomes = new ArrayList<>(list.getCommandsCount());
     MetadataLimits limits = list.hasLimits() ? list.getLimits() : LimitSets.FORMAT_1;
     for (Command command : list.getCommandsList()) {
-      outcomes.add(applyCommand(nodeId, command, limits));
+      outcomes.add(
+          applyCommand(nodeId, LaterFields.omitFields(command, getClusterVersion()), limits));
     }
     producerCharges.releaseCharges(
         order.getCheckpoint().getNextOffset(), subscriptions.getRetainedOffset());
@@ -387,6 +388,9 @@ public final class MetadataState {
               limits,
               order.getCheckpoint().getNextOffset());
       case SKIP_RESULTS -> subscriptions.skipResults(command.getSkipResults(), sinkPairs);
+      case OPEN_SHARDS -> subscriptions.openShards(command.getOpenShards());
+      case DIVIDE_SUBSCRIPTION ->
+          subscriptions.divideSubscription(command.getDivideSubscription(), limits);
       case DELETE_SUBSCRIPTION -> subscriptions.deleteSubscription(command.getDeleteSubscription());
       case IMPORT_MODEL ->
           changes.changeModel(

@@ -1,27 +1,68 @@
 package io.ecstream.server.metadata;
 
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.ecstream.config.SubscriptionRequests;
 import io.ecstream.protocol.v1.StreamFilter;
+import java.util.BitSet;
+import java.util.List;
 import java.util.TreeSet;
 
-/** The normalized filter of a subscription. Immutable. */
+/**
+ * The normalized filter of a subscription, or of some of its shards. A result matches if {@link
+ * #getMessage} matches it and, with a shard count, its stream is in one of the shards. Immutable.
+ */
 public final class SubscriptionFilter {
   private final StreamFilter message;
+  private final int shardCount;
+  private final List<Integer> shardIndexes;
+  private final BitSet shards = new BitSet();
   private final long hash;
 
   public SubscriptionFilter(StreamFilter filter) {
-    message =
+    this(
         StreamFilter.newBuilder()
             .addAllNames(new TreeSet<>(filter.getNamesList()))
             .addAllPrefixes(new TreeSet<>(filter.getPrefixesList()))
             .setUnlabelledOnly(filter.getUnlabelledOnly())
-            .build();
-    hash = Hashing.farmHashFingerprint64().hashBytes(message.toByteArray()).asLong() | 1;
+            .build(),
+        0,
+        List.of());
   }
 
+  private SubscriptionFilter(StreamFilter message, int shardCount, List<Integer> shardIndexes) {
+    this.message = message;
+    this.shardCount = shardCount;
+    this.shardIndexes = List.copyOf(shardIndexes);
+    Hasher hasher = Hashing.farmHashFingerprint64().newHasher().putBytes(message.toByteArray());
+    for (int index : shardIndexes) {
+      shards.set(index);
+      hasher.putInt(shardCount).putInt(index);
+    }
+    hash = hasher.hash().asLong() | 1;
+  }
+
+  /** Returns the filter for the ascending {@code indexes} of {@code count} shards. */
+  public SubscriptionFilter selectShards(int count, List<Integer> indexes) {
+    return new SubscriptionFilter(message, count, indexes);
+  }
+
+  /** Without names and prefixes, the message matches every stream. */
   public StreamFilter getMessage() {
     return message;
+  }
+
+  /** Returns 0 if the filter does not depend on the shard of a stream. */
+  public int getShardCount() {
+    return shardCount;
+  }
+
+  public List<Integer> getShardIndexes() {
+    return shardIndexes;
+  }
+
+  public boolean containsShard(int shardIndex) {
+    return shards.get(shardIndex);
   }
 
   /** Returns a nonzero hash. Stored proposals contain it, so its definition must not change. */

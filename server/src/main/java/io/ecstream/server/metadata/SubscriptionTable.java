@@ -8,17 +8,19 @@ import static io.ecstream.server.metadata.SubscriptionErrors.createReplacedStatu
 import io.ecstream.protocol.v1.CommitPositionRequest;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
 import io.ecstream.protocol.v1.DeleteSubscriptionRequest;
+import io.ecstream.protocol.v1.DivideSubscriptionRequest;
+import io.ecstream.protocol.v1.OpenShardsRequest;
+import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.Subscription;
 import io.ecstream.server.wire.MetadataLimits;
 import io.ecstream.server.wire.MetadataSnapshot;
-import io.ecstream.server.wire.ResultSpan;
+import io.ecstream.server.wire.OpenShards;
 import io.ecstream.server.wire.SkipMarks;
 import io.ecstream.server.wire.SkipResults;
 import io.grpc.Status;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -26,13 +28,10 @@ import java.util.stream.Stream;
 /** Subscription positions, and the range and size of the results that they retain. */
 public final class SubscriptionTable {
   private final Map<String, SubscriptionState> subscriptions = new TreeMap<>();
-  private final Deque<ResultSpan> spans;
+  private final ResultSpans spans;
   private final RecentTokens creationTokens;
   private final PermanentTokens permanentTokens;
-  private long retainedOffset;
   private long leasedOffset = Long.MAX_VALUE;
-  private long chargedBytes;
-  private long batchCount;
 
   SubscriptionTable(MetadataSnapshot snapshot) {
     snapshot
@@ -40,46 +39,39 @@ public final class SubscriptionTable {
         .forEach(
             (name, position) ->
                 restoreSubscription(
-                    Subscription.newBuilder().setName(name).setPosition(position).build()));
-    snapshot.getSubscriptionsWithOptionsList().forEach(this::restoreSubscription);
-    subscriptions.forEach(
-        (name, subscription) ->
-            subscription
-                .getSkipMarks()
-                .putAll(
-                    snapshot
-                        .getSkipMarksOrDefault(name, SkipMarks.getDefaultInstance())
-                        .getEndOffsetsMap()));
-    spans = new ArrayDeque<>();
+                    Subscription.newBuilder().setName(name).setPosition(position).build(),
+                    snapshot));
+    snapshot
+        .getSubscriptionsWithOptionsList()
+        .forEach(stored -> restoreSubscription(stored, snapshot));
+    spans = new ResultSpans(snapshot);
     creationTokens = new RecentTokens(snapshot.getCreationTokens());
     permanentTokens = new PermanentTokens(snapshot.getPermanentCreationTokens());
-    retainedOffset = snapshot.getRetainedOffset();
-    snapshot.getResultSpansList().forEach(this::restoreSpan);
   }
 
   void writeSnapshot(MetadataSnapshot.Builder snapshot) {
     for (SubscriptionState subscription : subscriptions.values()) {
       if (subscription.getFilter() == null
+          && subscription.getShardCount() == 0
           && subscription.getMaxLag() == 0
           && subscription.getCreationToken() == 0) {
         snapshot.putSubscriptionPositions(subscription.getName(), subscription.getPosition());
       } else {
         snapshot.addSubscriptionsWithOptions(subscription.toBuilder());
       }
-      if (!subscription.getSkipMarks().isEmpty()) {
-        snapshot.putSkipMarks(
-            subscription.getName(),
-            SkipMarks.newBuilder().putAllEndOffsets(subscription.getSkipMarks()).build());
+      SkipMarks marks = subscription.toSkipMarks();
+      if (!marks.equals(SkipMarks.getDefaultInstance())) {
+        snapshot.putSkipMarks(subscription.getName(), marks);
       }
     }
     creationTokens.toMessage().ifPresent(snapshot::setCreationTokens);
     permanentTokens.toMessage().ifPresent(snapshot::setPermanentCreationTokens);
-    snapshot.addAllResultSpans(spans).setRetainedOffset(retainedOffset);
+    spans.writeSnapshot(snapshot);
   }
 
   /** Returns the first offset that a subscription or a backup needs. It never decreases. */
   public long getRetainedOffset() {
-    return retainedOffset;
+    return spans.getRetainedOffset();
   }
 
   public Optional<SubscriptionState> findSubscription(String name) {
@@ -95,16 +87,41 @@ public final class SubscriptionTable {
     return subscription.isExpired() ? subscription.createExpiredStatus() : Status.OK;
   }
 
-  /** Returns OK, or the error for a call that reads {@code offset} under {@code creationToken}. */
-  public Status checkReadable(String name, long creationToken, long offset) {
-    SubscriptionState subscription = subscriptions.get(name);
-    if (subscription != null && subscription.getCreationToken() != creationToken) {
-      return createReplacedStatus(name);
+  /** Like {@link #checkActive}, followed by {@link SubscriptionState#checkShards}. */
+  public Status checkShards(String name, List<Integer> shardIndexes, long readerToken) {
+    Status status = checkActive(name);
+    return status.isOk() ? getSubscription(name).checkShards(shardIndexes, readerToken) : status;
+  }
+
+  /** {@code request} must have passed {@link #checkShards}. */
+  public SubscriptionReader createReader(SubscribeRequest request) {
+    SubscriptionState subscription = getSubscription(request.getSubscription());
+    return new SubscriptionReader(
+        subscription.getName(),
+        subscription.getCreationToken(),
+        List.copyOf(request.getShardIndexesList()),
+        request.getReaderToken(),
+        subscription.selectFilter(request.getShardIndexesList()));
+  }
+
+  /**
+   * Moves {@code offset} past skipped results. {@code reader} has passed {@link #checkReadable}.
+   */
+  public long resolveOffset(SubscriptionReader reader, long offset) {
+    return getSubscription(reader.name()).getProgress(reader.shardIndexes()).resolveOffset(offset);
+  }
+
+  /** Returns OK, or the error for {@code reader} at {@code offset}. */
+  public Status checkReadable(SubscriptionReader reader, long offset) {
+    if (isReplaced(reader.name(), reader.creationToken())) {
+      return createReplacedStatus(reader.name());
     }
-    if (subscription == null || subscription.isExpired()) {
-      return checkActive(name);
+    Status status = checkShards(reader.name(), reader.shardIndexes(), reader.readerToken());
+    if (!status.isOk()) {
+      return status;
     }
-    return subscription.resolveOffset(offset) >= retainedOffset
+    long retainedOffset = getRetainedOffset();
+    return offset >= retainedOffset || resolveOffset(reader, offset) >= retainedOffset
         ? Status.OK
         : Status.OUT_OF_RANGE.withDescription(
             "offset %d is released: every subscription has consumed up to offset %d"
@@ -114,6 +131,11 @@ public final class SubscriptionTable {
   /** Returns the subscriptions that have not expired, by name. */
   public Stream<SubscriptionState> streamActive() {
     return subscriptions.values().stream().filter(subscription -> !subscription.isExpired());
+  }
+
+  /** Returns the positions of the subscriptions that have not expired, by name and shard index. */
+  public Stream<SubscriptionPosition> streamActivePositions() {
+    return streamActive().flatMap(subscription -> subscription.getPositions().stream());
   }
 
   public List<Subscription> listSubscriptions() {
@@ -128,11 +150,11 @@ public final class SubscriptionTable {
 
   /** Returns the micro-batches, scored or not, whose results count against the backlog bound. */
   public long getBatchCount() {
-    return batchCount;
+    return spans.getBatchCount();
   }
 
   long getChargedBytes() {
-    return chargedBytes;
+    return spans.getChargedBytes();
   }
 
   /** Returns the first offset that some subscription has not consumed. */
@@ -144,12 +166,7 @@ public final class SubscriptionTable {
 
   /** Returns the charge of the consumed results that are retained from {@code startOffset} on. */
   long sumConsumedBytes(long startOffset) {
-    long consumedOffset = findConsumedOffset();
-    return spans.stream()
-        .takeWhile(span -> span.getEndOffset() <= consumedOffset)
-        .filter(span -> span.getEndOffset() > startOffset)
-        .mapToLong(ResultSpan::getChargedBytes)
-        .sum();
+    return spans.sumChargedBytes(startOffset, findConsumedOffset());
   }
 
   /** Retains the results from {@code offset} on for {@link BackupLeases}, even if consumed. */
@@ -160,22 +177,7 @@ public final class SubscriptionTable {
 
   /** Consumed results stop counting against the backlog bound in units of {@code minSpanBytes}. */
   void addResults(int eventCount, long resultBytes, long minSpanBytes) {
-    long endOffset = getEndOffset() + eventCount;
-    long spanBytes = BacklogCharge.computeRecordCharge(resultBytes);
-    long spanBatchCount = 1;
-    chargedBytes += spanBytes;
-    batchCount++;
-    if (!spans.isEmpty() && spans.getLast().getChargedBytes() < minSpanBytes) {
-      ResultSpan last = spans.removeLast();
-      spanBytes += last.getChargedBytes();
-      spanBatchCount += last.getBatchCount();
-    }
-    spans.addLast(
-        ResultSpan.newBuilder()
-            .setEndOffset(endOffset)
-            .setChargedBytes(spanBytes)
-            .setBatchCount(spanBatchCount)
-            .build());
+    spans.addResults(eventCount, resultBytes, minSpanBytes);
     if (streamActive().findAny().isEmpty()) {
       releaseConsumedResults();
     }
@@ -189,7 +191,7 @@ public final class SubscriptionTable {
     Subscription.Builder fields =
         Subscription.newBuilder()
             .setName(request.getName())
-            .setPosition(request.getStartAtEnd() ? getEndOffset() : retainedOffset);
+            .setPosition(request.getStartAtEnd() ? getEndOffset() : getRetainedOffset());
     if (limits.getMaxFilterBytes() > 0) {
       fields.setMaxLag(request.getMaxLag()).setCreationToken(request.getCreationToken());
       if (request.hasFilter()) {
@@ -205,22 +207,17 @@ public final class SubscriptionTable {
         creationTokens.recordAttempt(token, limits.getMaxRecentTokens()) || hasPermanentToken;
     boolean exceedsTokenLimit =
         lacksClientMinCount && !hasPermanentToken && !permanentTokens.tryRecordToken(token, limits);
-    SubscriptionState requested = new SubscriptionState(fields.build());
+    SubscriptionState requested =
+        new SubscriptionState(fields.build(), SkipMarks.getDefaultInstance())
+            .divideIntoShards(request.getShardCount());
     SubscriptionState existing = subscriptions.get(request.getName());
     if (existing != null) {
       return compareOptions(existing, requested);
     }
-    int maxCount = limits.getMaxSubscriptions();
-    if (subscriptions.size() >= maxCount) {
+    Optional<String> excess = findExceededLimit(requested, limits);
+    if (excess.isPresent()) {
       return LimitSets.createRefusal(
-          "cannot create subscription '%s': the cluster has its limit of %d; delete unused ones with `ecstream subscription delete`"
-              .formatted(request.getName(), maxCount));
-    }
-    if (requested.getFilter() != null
-        && requested.getFilterBytes() + sumFilterBytes() > limits.getMaxFilterBytes()) {
-      return LimitSets.createRefusal(
-          "cannot create subscription '%s': the filters of all subscriptions would exceed %d bytes; use prefixes, or delete unused subscriptions"
-              .formatted(request.getName(), limits.getMaxFilterBytes()));
+          "cannot create subscription '%s': %s".formatted(request.getName(), excess.get()));
     }
     if (requested.exceedsMaxLag(checkpointOffset)) {
       return LimitSets.createRefusal(
@@ -265,8 +262,15 @@ public final class SubscriptionTable {
         && request.getExpectedCreationToken() != subscription.getCreationToken()) {
       return new Outcome.Failed(createReplacedStatus(request.getSubscription()));
     }
-    if (subscription == null || subscription.isExpired()) {
-      return new Outcome.Failed(checkActive(request.getSubscription()));
+    List<Integer> shardIndexes = request.getShardIndexesList();
+    Status status = checkShards(request.getSubscription(), shardIndexes, request.getReaderToken());
+    if (subscription == null || !status.isOk()) {
+      return new Outcome.Failed(status);
+    }
+    if (!shardIndexes.isEmpty() && request.getReaderToken() == 0) {
+      return new Outcome.Failed(
+          Status.INVALID_ARGUMENT.withDescription(
+              "a commit of a shard needs the reader_token of an OpenShards call"));
     }
     if (Long.compareUnsigned(request.getNextOffset(), getEndOffset()) > 0) {
       return new Outcome.Failed(
@@ -274,8 +278,63 @@ public final class SubscriptionTable {
               "next_offset %d is past the %d committed events"
                   .formatted(request.getNextOffset(), getEndOffset())));
     }
-    updatePosition(subscription, () -> subscription.commitPosition(request.getNextOffset()));
-    return new Outcome.Answered(describeSubscription(subscription).clearFilter().build());
+    updatePosition(
+        subscription,
+        () ->
+            subscription
+                .selectPositions(shardIndexes)
+                .forEach(position -> position.commitPosition(request.getNextOffset())));
+    Subscription.Builder response = subscription.describeProgress(shardIndexes);
+    return new Outcome.Answered(response.setLag(getEndOffset() - response.getPosition()).build());
+  }
+
+  Outcome openShards(OpenShards command) {
+    OpenShardsRequest request = command.getRequest();
+    String name = request.getSubscription();
+    Status status =
+        isReplaced(name, request.getExpectedCreationToken())
+            ? createReplacedStatus(name)
+            : checkShards(name, request.getShardIndexesList(), 0);
+    if (!status.isOk()) {
+      return new Outcome.Failed(status);
+    }
+    SubscriptionState subscription = getSubscription(name);
+    if (!subscription
+            .listReaderTokens(request.getShardIndexesList())
+            .equals(command.getReplacedReaderTokensList())
+        && !subscription
+            .checkShards(request.getShardIndexesList(), request.getReaderToken())
+            .isOk()) {
+      return new Outcome.Failed(
+          Status.ABORTED.withDescription(
+              "another reader has opened a shard of subscription '%s' during this call"
+                  .formatted(name)));
+    }
+    subscription
+        .selectPositions(request.getShardIndexesList())
+        .forEach(position -> position.setReaderToken(request.getReaderToken()));
+    return new Outcome.Answered(describeSubscription(subscription).build());
+  }
+
+  Outcome divideSubscription(DivideSubscriptionRequest request, MetadataLimits limits) {
+    String name = request.getSubscription();
+    Status status =
+        isReplaced(name, request.getExpectedCreationToken())
+            ? createReplacedStatus(name)
+            : checkActive(name);
+    if (!status.isOk()) {
+      return new Outcome.Failed(status);
+    }
+    if (getSubscription(name).getShardCount() == 0) {
+      SubscriptionState divided = getSubscription(name).divideIntoShards(request.getShardCount());
+      Optional<String> excess = findExceededLimit(divided, limits);
+      if (excess.isPresent()) {
+        return LimitSets.createRefusal(
+            "cannot divide subscription '%s': %s".formatted(name, excess.get()));
+      }
+      subscriptions.put(name, divided);
+    }
+    return compareShardCount(getSubscription(name), request.getShardCount());
   }
 
   Outcome skipResults(SkipResults command, SinkPairTable sinkPairs) {
@@ -295,7 +354,7 @@ public final class SubscriptionTable {
 
   /** Recomputes retainedOffset only if {@code subscription} had the lowest position. */
   private void updatePosition(SubscriptionState subscription, Runnable update) {
-    boolean wasLowest = subscription.getPosition() == retainedOffset;
+    boolean wasLowest = subscription.getPosition() == getRetainedOffset();
     update.run();
     if (wasLowest) {
       releaseConsumedResults();
@@ -313,43 +372,80 @@ public final class SubscriptionTable {
               "subscription '%s' exists with another stream filter, unlabelled_only or max_lag; delete it, or choose another name"
                   .formatted(existing.getName())));
     }
+    return compareShardCount(existing, requested.getShardCount());
+  }
+
+  /** A {@code requestedCount} of 0 accepts any number, since a subscription can be divided. */
+  private Outcome compareShardCount(SubscriptionState existing, int requestedCount) {
+    if (requestedCount != 0 && requestedCount != existing.getShardCount()) {
+      return new Outcome.Failed(
+          Status.ALREADY_EXISTS.withDescription(
+              "subscription '%s' exists with %d shards, not %d; %s"
+                  .formatted(
+                      existing.getName(),
+                      existing.getShardCount(),
+                      requestedCount,
+                      existing.getShardCount() == 0
+                          ? "run `ecstream subscription divide`"
+                          : "delete it, or choose another name")));
+    }
     return new Outcome.Answered(describeSubscription(existing).build());
   }
 
-  private void restoreSubscription(Subscription stored) {
-    subscriptions.put(stored.getName(), new SubscriptionState(stored));
+  /** Describes the limit that {@code added} would exceed in place of any entry of its name. */
+  private Optional<String> findExceededLimit(SubscriptionState added, MetadataLimits limits) {
+    long positionCount = added.getPositions().size();
+    long filterBytes = added.getFilterBytes();
+    for (SubscriptionState other : subscriptions.values()) {
+      if (!other.getName().equals(added.getName())) {
+        positionCount += other.getPositions().size();
+        filterBytes += other.getFilterBytes();
+      }
+    }
+    if (positionCount > limits.getMaxSubscriptions()) {
+      return Optional.of(
+          "the cluster has its limit of %d, toward which each shard counts; delete unused ones with `ecstream subscription delete`"
+              .formatted(limits.getMaxSubscriptions()));
+    }
+    if (added.getFilter() != null && filterBytes > limits.getMaxFilterBytes()) {
+      return Optional.of(
+          "the filters of all subscriptions and shards would exceed %d bytes; use prefixes, or delete unused subscriptions"
+              .formatted(limits.getMaxFilterBytes()));
+    }
+    return Optional.empty();
   }
 
-  private long sumFilterBytes() {
-    return subscriptions.values().stream().mapToLong(SubscriptionState::getFilterBytes).sum();
+  private SubscriptionState getSubscription(String name) {
+    return Objects.requireNonNull(subscriptions.get(name));
+  }
+
+  private boolean isReplaced(String name, long creationToken) {
+    SubscriptionState subscription = subscriptions.get(name);
+    return subscription != null && subscription.getCreationToken() != creationToken;
+  }
+
+  private void restoreSubscription(Subscription stored, MetadataSnapshot snapshot) {
+    SkipMarks marks =
+        snapshot.getSkipMarksOrDefault(stored.getName(), SkipMarks.getDefaultInstance());
+    subscriptions.put(stored.getName(), new SubscriptionState(stored, marks));
   }
 
   private void releaseConsumedResults() {
-    retainedOffset = Math.min(leasedOffset, findConsumedOffset());
-    while (!spans.isEmpty() && spans.getFirst().getEndOffset() <= retainedOffset) {
-      ResultSpan released = spans.removeFirst();
-      chargedBytes -= released.getChargedBytes();
-      batchCount -= released.getBatchCount();
-    }
-  }
-
-  private void restoreSpan(ResultSpan span) {
-    long spanBatchCount =
-        span.getBatchCount() > 0
-            ? span.getBatchCount()
-            : BacklogCharge.computeMaxBatchCount(
-                span.getChargedBytes(), span.getEndOffset() - getEndOffset());
-    spans.addLast(span.toBuilder().setBatchCount(spanBatchCount).build());
-    chargedBytes += span.getChargedBytes();
-    batchCount += spanBatchCount;
+    spans.releaseResultsBelow(Math.min(leasedOffset, findConsumedOffset()));
   }
 
   private long getEndOffset() {
-    return spans.isEmpty() ? retainedOffset : spans.getLast().getEndOffset();
+    return spans.getEndOffset();
   }
 
   private Subscription.Builder describeSubscription(SubscriptionState subscription) {
-    return subscription.toBuilder()
-        .setLag(subscription.isExpired() ? 0 : getEndOffset() - subscription.getPosition());
+    Subscription.Builder builder = subscription.toBuilder();
+    if (!subscription.isExpired()) {
+      builder.setLag(getEndOffset() - builder.getPosition());
+      builder
+          .getShardsBuilderList()
+          .forEach(shard -> shard.setLag(getEndOffset() - shard.getPosition()));
+    }
+    return builder;
   }
 }

@@ -4,8 +4,10 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.config.SubscriptionRequests;
+import io.ecstream.protocol.StreamShards;
 import io.ecstream.protocol.v1.StreamFilter;
 import io.ecstream.server.metadata.SubscriptionFilter;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,9 +23,11 @@ final class FilterIndex {
   private final Map<ByteString, int[]> indexesByName = new HashMap<>();
   private final Map<ByteString, int[]> indexesByPrefix = new HashMap<>();
   private final int[] prefixLengths;
+  private final boolean hasShards;
 
   FilterIndex(List<SubscriptionFilter> filters) {
     this.filters = filters;
+    hasShards = filters.stream().anyMatch(filter -> filter.getShardCount() > 0);
     for (int index = 0; index < filters.size(); index++) {
       StreamFilter filter = filters.get(index).getMessage();
       int[] indexes = {index};
@@ -62,6 +66,19 @@ final class FilterIndex {
         matches = matches.length == 0 ? indexes : Ints.concat(matches, indexes);
       }
     }
-    return matches;
+    return hasShards ? omitOtherShards(matches, StreamShards.hashStream(stream, length)) : matches;
+  }
+
+  private int[] omitOtherShards(int[] matches, int streamHash) {
+    int[] kept = new int[matches.length];
+    int keptCount = 0;
+    for (int index : matches) {
+      SubscriptionFilter filter = filters.get(index);
+      if (filter.getShardCount() == 0
+          || filter.containsShard(streamHash % filter.getShardCount())) {
+        kept[keptCount++] = index;
+      }
+    }
+    return Arrays.copyOf(kept, keptCount);
   }
 }

@@ -7,6 +7,7 @@ import io.ecstream.protocol.v1.FilteredResults;
 import io.ecstream.protocol.v1.SubscribeResponse;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.metadata.SubscriptionFilter;
+import io.ecstream.server.metadata.SubscriptionReader;
 import io.ecstream.server.metadata.SubscriptionTable;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.runtime.ResponseStream;
@@ -17,8 +18,7 @@ import java.util.List;
 /** Sends each subscriber with a filter the matching results, and the offset that was scanned. */
 final class FilteredFeeds {
   private static final class Feed extends ScanCursor {
-    final String subscription;
-    final long creationToken;
+    final SubscriptionReader reader;
     final PairAnnouncer.Call pairs;
     final ResponseStream<SubscribeResponse> stream;
     final Interval heartbeatInterval = Interval.ofNanos(FILTERED_HEARTBEAT_INTERVAL_NANOS);
@@ -30,16 +30,14 @@ final class FilteredFeeds {
     long endOffset;
 
     Feed(
-        String subscription,
-        long creationToken,
+        SubscriptionReader reader,
         SubscriptionFilter filter,
         long firstOffset,
         PairAnnouncer.Call pairs,
         ResponseStream<SubscribeResponse> stream) {
       super(filter, firstOffset);
       this.pairs = pairs;
-      this.subscription = subscription;
-      this.creationToken = creationToken;
+      this.reader = reader;
       this.stream = stream;
       sentOffset = firstOffset;
     }
@@ -70,7 +68,7 @@ final class FilteredFeeds {
           pairs.buildResponse(
               response
                   .setFiltered(results.setStartOffset(sentOffset).setFilterHash(filter.getHash()))
-                  .setCreationToken(creationToken)
+                  .setCreationToken(reader.creationToken())
                   .setNextOffset(nextOffset)));
       sentOffset = nextOffset;
     }
@@ -89,13 +87,12 @@ final class FilteredFeeds {
   }
 
   void addFeed(
-      String subscription,
-      long creationToken,
+      SubscriptionReader reader,
       SubscriptionFilter filter,
       long firstOffset,
       PairAnnouncer.Call pairs,
       ResponseStream<SubscribeResponse> stream) {
-    feeds.add(new Feed(subscription, creationToken, filter, firstOffset, pairs, stream));
+    feeds.add(new Feed(reader, filter, firstOffset, pairs, stream));
   }
 
   /** A feed at a gap below {@code computedOffset} reports this sink as unhealthy. */
@@ -124,14 +121,9 @@ final class FilteredFeeds {
 
   /** Moves {@code feed} past skipped results, or closes it if it cannot continue. */
   private void checkOffset(Feed feed, SubscriptionTable subscriptions) {
-    Status status =
-        subscriptions.checkReadable(feed.subscription, feed.creationToken, feed.nextOffset);
+    Status status = subscriptions.checkReadable(feed.reader, feed.nextOffset);
     if (status.isOk()) {
-      feed.nextOffset =
-          subscriptions
-              .findSubscription(feed.subscription)
-              .orElseThrow()
-              .resolveOffset(feed.nextOffset);
+      feed.nextOffset = subscriptions.resolveOffset(feed.reader, feed.nextOffset);
       status = feed.pairs.checkMergeable(feed.nextOffset);
     }
     if (status.isOk()) {

@@ -6,7 +6,7 @@ import static io.ecstream.server.runtime.Timeouts.POSITION_ADVANCE_INTERVAL_NANO
 
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.SubscriptionFilter;
-import io.ecstream.server.metadata.SubscriptionState;
+import io.ecstream.server.metadata.SubscriptionPosition;
 import io.ecstream.server.metadata.SubscriptionTable;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.wire.Command;
@@ -16,9 +16,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Advances the position of each filtered subscription to its next matching result, so that it
- * retains nothing while its streams have no events, even if it has no subscriber. This sink reports
- * for its pair, and the metadata takes the minimum of all pairs.
+ * Advances the position of each filtered subscription and shard to its next matching result, so
+ * that it retains nothing while its streams have no events, even if it has no subscriber. This sink
+ * reports for its pair, and the metadata takes the minimum of all pairs.
  */
 final class PositionAdvancer {
   /**
@@ -49,7 +49,7 @@ final class PositionAdvancer {
       isAtMatch = selection.isStoppedAtMatch();
     }
 
-    boolean coversPosition(SubscriptionState subscription) {
+    boolean coversPosition(SubscriptionPosition subscription) {
       return filter.getHash() == subscription.getFilterHash()
           && startOffset <= subscription.getPosition()
           && subscription.getPosition() <= nextOffset;
@@ -66,7 +66,7 @@ final class PositionAdvancer {
   /** Above this backlog, the lowest positions also advance once per {@code urgentInterval}. */
   private final long urgentBacklogBytes;
 
-  private Map<String, Search> searches = new LinkedHashMap<>();
+  private Map<SubscriptionPosition.Key, Search> searches = new LinkedHashMap<>();
   private int pendingCommandCount;
 
   PositionAdvancer(ScanScheduler scheduler, ResultStore store, MetadataReplica replica) {
@@ -78,15 +78,15 @@ final class PositionAdvancer {
 
   void poll(int sinkPair, long nowNanos) {
     if (pendingCommandCount == 0 && advanceInterval.tryRestart(nowNanos)) {
-      Map<String, Search> previous = searches;
+      Map<SubscriptionPosition.Key, Search> previous = searches;
       searches = new LinkedHashMap<>();
       replica
           .getState()
           .getSubscriptions()
-          .streamActive()
+          .streamActivePositions()
           .forEach(
               subscription ->
-                  updateSearch(subscription, sinkPair, previous.get(subscription.getName())));
+                  updateSearch(subscription, sinkPair, previous.get(subscription.getKey())));
     }
     if (searches.isEmpty() || !pollInterval.tryRestart(nowNanos)) {
       return;
@@ -96,16 +96,17 @@ final class PositionAdvancer {
         && urgentInterval.tryRestart(nowNanos)) {
       SubscriptionTable subscriptions = replica.getState().getSubscriptions();
       subscriptions
-          .streamActive()
+          .streamActivePositions()
           .filter(subscription -> subscription.getPosition() == subscriptions.getRetainedOffset())
           .forEach(
               subscription ->
-                  updateSearch(subscription, sinkPair, searches.get(subscription.getName())));
+                  updateSearch(subscription, sinkPair, searches.get(subscription.getKey())));
     }
     scheduler.startScans(searches.values(), nowNanos);
   }
 
-  private void updateSearch(SubscriptionState subscription, int sinkPair, @Nullable Search search) {
+  private void updateSearch(
+      SubscriptionPosition subscription, int sinkPair, @Nullable Search search) {
     SubscriptionFilter filter = subscription.getFilter();
     if (filter == null) {
       return;
@@ -115,11 +116,11 @@ final class PositionAdvancer {
       // none.
       Search newSearch = new Search(filter, subscription.getPosition());
       newSearch.isStarted = subscription.getSkippedCount() > 0;
-      searches.put(subscription.getName(), newSearch);
+      searches.put(subscription.getKey(), newSearch);
       return;
     }
     search.isStarted = true;
-    searches.put(subscription.getName(), search);
+    searches.put(subscription.getKey(), search);
     if (!search.isScanning) {
       search.nextOffset = Math.max(search.nextOffset, store.getStartOffset());
     }

@@ -9,7 +9,7 @@ import io.ecstream.server.holder.NodeServices;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.metadata.SubscriptionFilter;
-import io.ecstream.server.metadata.SubscriptionState;
+import io.ecstream.server.metadata.SubscriptionReader;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.ResponseStream;
 import io.ecstream.server.wire.NodeMessage;
@@ -47,20 +47,13 @@ public final class ResultServer {
   /** Sends the results from {@code firstOffset} on to {@code stream}, until it is closed. */
   public void addFeed(
       SubscribeRequest request, long firstOffset, ResponseStream<SubscribeResponse> stream) {
-    SubscriptionState subscription =
-        replica
-            .getState()
-            .getSubscriptions()
-            .findSubscription(request.getSubscription())
-            .orElseThrow();
-    long creationToken = subscription.getCreationToken();
-    SubscriptionFilter filter = subscription.getFilter();
+    SubscriptionReader reader = replica.getState().getSubscriptions().createReader(request);
+    SubscriptionFilter filter = reader.filter();
     PairAnnouncer.Call pairs = announcer.openCall(request.getAcceptsSinkPairs(), firstOffset);
     if (filter == null) {
-      feeds.addFeed(request, creationToken, firstOffset, pairs, stream);
+      feeds.addFeed(request, reader, firstOffset, pairs, stream);
     } else {
-      filteredFeeds.addFeed(
-          subscription.getName(), creationToken, filter, firstOffset, pairs, stream);
+      filteredFeeds.addFeed(reader, filter, firstOffset, pairs, stream);
     }
   }
 

@@ -5,6 +5,7 @@ import static io.ecstream.server.runtime.Timeouts.CLIENT_HEARTBEAT_INTERVAL_NANO
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
+import io.ecstream.server.metadata.SubscriptionReader;
 import io.ecstream.server.metadata.SubscriptionTable;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
@@ -23,8 +24,7 @@ final class SubscriberFeeds {
   private static final long NOTICE_INTERVAL_MILLIS = 5;
 
   private static final class Feed {
-    final String subscription;
-    final long creationToken;
+    final SubscriptionReader reader;
     final Stripe stripe;
     final ResponseEncoder encoder;
     final boolean isNoticesOnly;
@@ -42,13 +42,12 @@ final class SubscriberFeeds {
 
     Feed(
         SubscribeRequest request,
-        long creationToken,
+        SubscriptionReader reader,
         long nextOffset,
         PairAnnouncer.Call pairs,
         ResponseStream<SubscribeResponse> stream) {
       this.pairs = pairs;
-      subscription = request.getSubscription();
-      this.creationToken = creationToken;
+      this.reader = reader;
       stripe = Stripe.fromRequest(request);
       encoder = new ResponseEncoder(request);
       isNoticesOnly = request.getNoticesOnly();
@@ -60,7 +59,8 @@ final class SubscriberFeeds {
     void sendResponse(SubscribeResponse.Builder response) {
       sentOffset = nextOffset;
       stream.send(
-          pairs.buildResponse(response.setCreationToken(creationToken).setNextOffset(nextOffset)));
+          pairs.buildResponse(
+              response.setCreationToken(reader.creationToken()).setNextOffset(nextOffset)));
     }
   }
 
@@ -77,11 +77,11 @@ final class SubscriberFeeds {
 
   void addFeed(
       SubscribeRequest request,
-      long creationToken,
+      SubscriptionReader reader,
       long firstOffset,
       PairAnnouncer.Call pairs,
       ResponseStream<SubscribeResponse> stream) {
-    Feed feed = new Feed(request, creationToken, firstOffset, pairs, stream);
+    Feed feed = new Feed(request, reader, firstOffset, pairs, stream);
     Status status = feed.stripe.validateFields();
     if (status.isOk()) {
       feeds.add(feed);
@@ -104,8 +104,7 @@ final class SubscriberFeeds {
           feed.isNoticesOnly
               ? Math.max(feed.nextOffset, subscriptions.getRetainedOffset())
               : feed.nextOffset;
-      Status status =
-          subscriptions.checkReadable(feed.subscription, feed.creationToken, readOffset);
+      Status status = subscriptions.checkReadable(feed.reader, readOffset);
       status = status.isOk() ? feed.pairs.checkMergeable(readOffset) : status;
       if (!status.isOk()) {
         feed.stream.close(status);

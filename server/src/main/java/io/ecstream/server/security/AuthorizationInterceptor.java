@@ -32,6 +32,8 @@ public final class AuthorizationInterceptor implements ServerInterceptor {
               IngestGrpc.getProduceMethod(),
               ResultsGrpc.getSubscribeMethod(),
               ResultsGrpc.getCommitPositionMethod(),
+              ResultsGrpc.getOpenShardsMethod(),
+              ResultsGrpc.getDivideSubscriptionMethod(),
               ResultsGrpc.getListSubscriptionsMethod(),
               ResultsGrpc.getListSinksMethod())
           .map(MethodDescriptor::getFullMethodName)

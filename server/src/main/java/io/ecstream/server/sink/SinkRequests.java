@@ -33,6 +33,10 @@ public final class SinkRequests {
     this.replica = replica;
   }
 
+  public ShardRequests getShardRequests() {
+    return new ShardRequests(replica);
+  }
+
   public void listSubscriptions(Responder<ListSubscriptionsResponse> responder) {
     replica.readCurrentState(
         responder::fail,

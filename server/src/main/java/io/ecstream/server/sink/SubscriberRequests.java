@@ -11,12 +11,15 @@ import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.Outcome;
 import io.ecstream.server.metadata.SkipHistory;
 import io.ecstream.server.metadata.SubscriptionErrors;
+import io.ecstream.server.metadata.SubscriptionFilter;
+import io.ecstream.server.metadata.SubscriptionProgress;
 import io.ecstream.server.metadata.SubscriptionState;
 import io.ecstream.server.results.ResultServer;
 import io.ecstream.server.runtime.Responder;
 import io.ecstream.server.runtime.ResponseStream;
 import io.ecstream.server.wire.Command;
 import io.grpc.Status;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -62,7 +65,11 @@ public final class SubscriberRequests {
             return;
           }
           recordOpening(request, connection);
-          long position = findSubscription(request.getSubscription()).orElseThrow().getPosition();
+          long position =
+              findSubscription(request.getSubscription())
+                  .orElseThrow()
+                  .getProgress(request.getShardIndexesList())
+                  .position();
           resultServer.addFeed(
               request, request.hasFirstOffset() ? request.getFirstOffset() : position, stream);
         });
@@ -121,8 +128,12 @@ public final class SubscriberRequests {
         || connection.hasOpened(request.getSubscription())) {
       return status;
     }
-    return validateSkippedResults(
-        subscription.get(), request.getNextOffset(), request.getHistoryToken());
+    List<Integer> shardIndexes = request.getShardIndexesList();
+    status = subscription.get().checkShards(shardIndexes, 0);
+    return status.isOk()
+        ? validateSkippedResults(
+            subscription.get(), shardIndexes, request.getNextOffset(), request.getHistoryToken())
+        : status;
   }
 
   /**
@@ -132,9 +143,10 @@ public final class SubscriberRequests {
    * replaced results there.
    */
   private Status validateSkippedResults(
-      SubscriptionState subscription, long offset, HistoryToken token) {
-    long position = subscription.getPosition();
-    long verifiedOffset = Math.max(position - subscription.getSkippedCount(), token.getEndOffset());
+      SubscriptionState subscription, List<Integer> shardIndexes, long offset, HistoryToken token) {
+    SubscriptionProgress progress = subscription.getProgress(shardIndexes);
+    long position = progress.position();
+    long verifiedOffset = Math.max(progress.committedOffset(), token.getEndOffset());
     SkipHistory skips = replica.getState().getSkips().getHistory();
     boolean mayBeReplaced =
         replica.getState().mayBeRestoredBetween(verifiedOffset, offset)
@@ -185,15 +197,28 @@ public final class SubscriberRequests {
       return status;
     }
     SubscriptionState current = findSubscription(name).orElseThrow();
-    if (current.getFilter() != null
-        && !(request.getAcceptsFilteredResults() && request.getAcceptsTextIds())) {
+    long token = current.getCreationToken();
+    if (findExpectedToken(request, connection).orElse(token) != token) {
+      return SubscriptionErrors.createReplacedStatus(name);
+    }
+    List<Integer> shardIndexes = request.getShardIndexesList();
+    status = current.checkShards(shardIndexes, request.getReaderToken());
+    if (!status.isOk()) {
+      return status;
+    }
+    if (shardIndexes.size() > 1 && !request.hasFirstOffset()) {
+      return Status.INVALID_ARGUMENT.withDescription(
+          "a call with several shard_indexes needs first_offset, since their positions can differ");
+    }
+    SubscriptionFilter filter =
+        replica.getState().getSubscriptions().createReader(request).filter();
+    if (filter != null && !(request.getAcceptsFilteredResults() && request.getAcceptsTextIds())) {
       return Status.UNIMPLEMENTED.withDescription(
-          "subscription '%s' has a stream filter, and this subscriber did not set both accepts_filtered_results and accepts_text_ids; upgrade its client"
+          "subscription '%s' has a stream filter or shards, and this subscriber did not set both accepts_filtered_results and accepts_text_ids; upgrade its client"
               .formatted(name));
     }
-    long token = current.getCreationToken();
-    if (findExpectedToken(request, connection).orElse(token) != token
-        || (request.hasFilterHash() && request.getFilterHash() != current.getFilterHash())) {
+    if (request.hasFilterHash()
+        && request.getFilterHash() != (filter == null ? 0 : filter.getHash())) {
       return SubscriptionErrors.createReplacedStatus(name);
     }
     if (isContinuation(request) && findExpectedToken(request, connection).isEmpty() && token != 0) {
@@ -213,7 +238,8 @@ public final class SubscriberRequests {
     }
     return request.getSeek()
         ? Status.OK
-        : validateSkippedResults(current, request.getFirstOffset(), request.getHistoryToken());
+        : validateSkippedResults(
+            current, shardIndexes, request.getFirstOffset(), request.getHistoryToken());
   }
 
   private Optional<SubscriptionState> findSubscription(String name) {

@@ -6,6 +6,7 @@ import io.ecstream.protocol.v1.CommitPositionRequest;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
 import io.ecstream.protocol.v1.DeleteSubscriptionRequest;
 import io.ecstream.protocol.v1.StreamFilter;
+import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.Subscription;
 import io.ecstream.server.wire.MetadataLimits;
 import io.ecstream.server.wire.MetadataSnapshot;
@@ -34,8 +35,10 @@ final class SubscriptionTableTest {
     skipResults(FILTER_HASH, 5, 100);
     restoreSnapshot();
     assertThat(table.getChargedBytes()).isZero();
-    assertThat(table.checkReadable("depot", 0, 10).isOk()).isTrue();
-    assertThat(table.checkReadable("depot", 0, 9).getCode()).isEqualTo(Status.Code.OUT_OF_RANGE);
+    SubscriptionReader reader =
+        table.createReader(SubscribeRequest.newBuilder().setSubscription("depot").build());
+    assertThat(table.checkReadable(reader, 10).isOk()).isTrue();
+    assertThat(table.checkReadable(reader, 9).getCode()).isEqualTo(Status.Code.OUT_OF_RANGE);
   }
 
   @Test
