@@ -1,5 +1,6 @@
 package io.ecstream.protocol;
 
+import io.ecstream.protocol.v1.ProduceRequest;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.packing.ColumnReader;
@@ -20,7 +21,29 @@ public final class EventPacker {
   /** The most bytes that a text column of one request may have when it is unpacked. */
   public static final int MAX_REQUEST_TEXT_BYTES = 8 << 20;
 
+  /** Packing would save a larger request more than its column headers cost in CPU time. */
+  private static final int MAX_SMALL_REQUEST_BYTES = 16 << 10;
+
+  /** A request is small only if a micro-batch can hold this many like it. */
+  private static final int MIN_SMALL_REQUESTS_PER_BATCH = 8;
+
   private EventPacker() {}
+
+  /**
+   * Returns whether {@code events} are best sent unpacked. A source packs such requests together,
+   * which takes less CPU time and gives fewer bytes than packing each.
+   */
+  public static boolean isSmallRequest(EventColumns events, int maxRequestEvents) {
+    return Columns.countEvents(events) <= maxRequestEvents / MIN_SMALL_REQUESTS_PER_BATCH
+        && events.getSerializedSize() <= MAX_SMALL_REQUEST_BYTES;
+  }
+
+  /** Returns a request that has only {@code events}, which are packed unless they are few. */
+  public static ProduceRequest encodeRequest(EventColumns events, int maxRequestEvents) {
+    return isSmallRequest(events, maxRequestEvents)
+        ? ProduceRequest.newBuilder().setEvents(events).build()
+        : ProduceRequest.newBuilder().setPackedEvents(packEvents(events)).build();
+  }
 
   /** Packs events whose column lengths are consistent. An empty column stays empty. */
   public static PackedEvents packEvents(EventColumns events) {

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How to reach a cluster. Clients that are opened with the same object share the changes of the
- * sources and sinks that they learn.
+ * sources and sinks that they learn, and its producers share connections.
  *
  * @param sourceAddresses the {@code api_address} of the sources, as {@code host:port}. A client
  *     learns later changes from them

@@ -1,5 +1,8 @@
 package io.ecstream.client;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Map;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
@@ -19,7 +22,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Open channels to the nodes of one role, and the I/O thread that runs their callbacks.
+ * Open channels to the nodes of one role, and the shared I/O thread that runs their callbacks.
  *
  * <p>A restore from a backup can undo the removal of nodes. So while every current node is
  * unreachable, the configured and the former nodes have channels too. That needs a cluster id,
@@ -27,8 +30,8 @@ import java.util.stream.Stream;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Tasks report through their own futures.
 final class NodeChannels implements AutoCloseable {
-  private static final long RECONNECT_INTERVAL_MILLIS = 100;
-  private static final long SHUTDOWN_QUIET_MILLIS = 100;
+  private static final int TICKS_PER_RECONNECTION = 10;
+  private static final int SOCKET_THREAD_COUNT = 2;
   private static final long SHUTDOWN_TIMEOUT_MILLIS = 5_000;
 
   private final String roleName;
@@ -37,19 +40,22 @@ final class NodeChannels implements AutoCloseable {
   private final ClusterIdCheck clusterIdCheck;
   private final boolean hasClusterId;
   private final boolean connectsOnDemand;
-  private final EventLoopGroup eventLoopGroup;
+  private final IoThread ioThread;
   private final EventLoop eventLoop;
 
-  /** Its threads start on their first use. */
-  private final EventLoopGroup socketLoops = createEventLoops("ecstream-socket", 2);
+  /** The threads of the sockets of further connections, each acquired at its first use. */
+  private final Map<Integer, IoThread> socketThreads = new ConcurrentHashMap<>();
 
   /** By node index. A node that has left keeps its index, and has no connection. */
   private final List<NodeConnections> nodes = new CopyOnWriteArrayList<>();
 
-  private final Set<CompletableFuture<?>> pendingResults = ConcurrentHashMap.newKeySet();
+  private final PendingResults pendingResults = new PendingResults();
+  private final Runnable tickTask = this::handleTick;
+  private final AtomicBoolean isClosed = new AtomicBoolean();
+  private final AtomicInteger socketCount = new AtomicInteger();
   private final TickClock clock = new TickClock();
   private List<String> currentAddresses;
-  private volatile boolean isClosed;
+  private long tickCount;
   private Runnable tickListener = () -> {};
 
   NodeChannels(String roleName, List<String> addresses, ClientConfig config) {
@@ -69,18 +75,15 @@ final class NodeChannels implements AutoCloseable {
     this.clusterIdCheck = new ClusterIdCheck(config.clusterId(), this::listNodeIndexes);
     this.hasClusterId = config.clusterId() != null;
     this.currentAddresses = LearnedAddresses.getAddresses(addresses);
-    this.eventLoopGroup = createEventLoops("ecstream-client", 1);
-    this.eventLoop = eventLoopGroup.next();
+    this.ioThread = IoThread.acquireThread("ecstream-client-" + roleName);
+    this.eventLoop = ioThread.getLoop();
     try {
       currentAddresses.stream().distinct().forEach(this::addNode);
     } catch (RuntimeException e) {
       close();
       throw e;
     }
-    eventLoop.scheduleWithFixedDelay(
-        this::handleTick, 0, TickClock.TICK_MILLIS, TimeUnit.MILLISECONDS);
-    eventLoop.scheduleWithFixedDelay(
-        this::connectChannels, 0, RECONNECT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    ioThread.addTickListener(tickTask);
   }
 
   /** Returns the number of node indexes, including those of nodes that have left. */
@@ -194,23 +197,30 @@ final class NodeChannels implements AutoCloseable {
    * Runs {@code task}, which is to complete {@code result} on the I/O thread. {@link #close} drops
    * the scheduled tasks, and therefore fails {@code result}.
    */
-  @SuppressWarnings("UndefinedEquals") // Futures are compared by identity.
   void executeCall(Runnable task, CompletableFuture<?> result) {
-    pendingResults.add(result);
-    result.whenComplete((response, failure) -> pendingResults.remove(result));
-    if (isClosed) {
-      failPendingResults();
-    } else {
+    if (pendingResults.tryAddResult(result)) {
       execute(task);
     }
   }
 
   void schedule(Runnable task, long delayMillis) {
-    eventLoop.schedule(task, delayMillis, TimeUnit.MILLISECONDS);
+    eventLoop.schedule(
+        () -> {
+          if (!isClosed.get()) {
+            task.run();
+          }
+        },
+        delayMillis,
+        TimeUnit.MILLISECONDS);
   }
 
   void schedulePeriodically(Runnable task, long periodMillis) {
-    eventLoop.scheduleWithFixedDelay(task, periodMillis, periodMillis, TimeUnit.MILLISECONDS);
+    schedule(
+        () -> {
+          task.run();
+          schedulePeriodically(task, periodMillis);
+        },
+        periodMillis);
   }
 
   /** Runs {@code task} on the I/O thread, after the tasks submitted so far, and waits for it. */
@@ -230,8 +240,11 @@ final class NodeChannels implements AutoCloseable {
 
   @Override
   public void close() {
-    isClosed = true;
-    failPendingResults();
+    if (isClosed.getAndSet(true)) {
+      return;
+    }
+    pendingResults.failResults();
+    ioThread.removeTickListener(tickTask);
     List<ManagedChannel> channels = listChannels();
     channels.forEach(ManagedChannel::shutdownNow);
     try {
@@ -241,27 +254,23 @@ final class NodeChannels implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    for (EventLoopGroup group : List.of(socketLoops, eventLoopGroup)) {
-      group.shutdownGracefully(
-          SHUTDOWN_QUIET_MILLIS, SHUTDOWN_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
-    }
+    socketThreads.values().forEach(IoThread::releaseThread);
+    ioThread.releaseThread();
   }
 
-  private static EventLoopGroup createEventLoops(String threadName, int threadCount) {
-    return new MultiThreadIoEventLoopGroup(
-        threadCount, new DefaultThreadFactory(threadName, true), NioIoHandler.newFactory());
-  }
-
-  private void failPendingResults() {
-    for (CompletableFuture<?> result : pendingResults) {
-      result.completeExceptionally(
-          new UnknownOutcomeException(
-              "the client was closed, so the outcome of the call is unknown"));
-    }
+  /** Only the first connection to a node uses the I/O thread for its socket. */
+  private EventLoop selectSocketLoop(int connectionIndex) {
+    return connectionIndex == 0 || isClosed.get()
+        ? eventLoop
+        : socketThreads
+            .computeIfAbsent(
+                socketCount.getAndIncrement() % SOCKET_THREAD_COUNT,
+                index -> IoThread.acquireThread("ecstream-socket"))
+            .getLoop();
   }
 
   private void replaceChannels(List<String> addresses) {
-    if (isClosed) {
+    if (isClosed.get()) {
       return;
     }
     for (NodeConnections node : nodes) {
@@ -291,7 +300,7 @@ final class NodeChannels implements AutoCloseable {
 
   private void addNode(String address) {
     NodeConnections node =
-        new NodeConnections(address, credentials, hasClusterId, eventLoop, socketLoops);
+        new NodeConnections(address, credentials, hasClusterId, eventLoop, this::selectSocketLoop);
     node.getChannel(0);
     nodes.add(node);
   }
@@ -302,12 +311,15 @@ final class NodeChannels implements AutoCloseable {
 
   private void handleTick() {
     clock.recordTick();
+    if (tickCount++ % TICKS_PER_RECONNECTION == 0) {
+      connectChannels();
+    }
     tickListener.run();
   }
 
   private void connectChannels() {
     replaceChannels(listDialedAddresses());
-    if (!isClosed) {
+    if (!isClosed.get()) {
       nodes.forEach(node -> node.connectChannels(!connectsOnDemand, getClockMillis()));
     }
   }

@@ -1,5 +1,6 @@
 package io.ecstream.client;
 
+import java.util.function.IntFunction;
 import io.grpc.ChannelCredentials;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
@@ -32,7 +33,7 @@ final class NodeConnections {
   private final ClientCredentials credentials;
   private final boolean hasClusterId;
   private final EventLoop eventLoop;
-  private final EventLoopGroup socketLoops;
+  private final IntFunction<EventLoop> selectSocketLoop;
   private final Map<Integer, ManagedChannel> channels = new ConcurrentHashMap<>();
   private final Map<Integer, ChannelCredentials> channelCredentials = new ConcurrentHashMap<>();
 
@@ -45,8 +46,8 @@ final class NodeConnections {
       ClientCredentials credentials,
       boolean hasClusterId,
       EventLoop eventLoop,
-      EventLoopGroup socketLoops) {
-    this.socketLoops = socketLoops;
+      IntFunction<EventLoop> selectSocketLoop) {
+    this.selectSocketLoop = selectSocketLoop;
     this.address = address;
     this.credentials = credentials;
     this.hasClusterId = hasClusterId;
@@ -107,7 +108,7 @@ final class NodeConnections {
     ChannelCredentials current = credentials.getCurrent();
     channelCredentials.put(connectionIndex, current);
     return NodeNameResolver.createChannelBuilder(address, current, hasClusterId)
-        .eventLoopGroup(connectionIndex == 0 ? eventLoop : socketLoops)
+        .eventLoopGroup(selectSocketLoop.apply(connectionIndex))
         .channelType(NioSocketChannel.class)
         .executor(eventLoop)
         .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)

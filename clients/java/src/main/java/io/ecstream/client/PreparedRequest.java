@@ -1,30 +1,33 @@
 package io.ecstream.client;
 
+import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.v1.ProduceRequest;
 import com.google.protobuf.ByteString;
 import io.ecstream.protocol.Cursors;
 import io.ecstream.protocol.EventPacker;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.PackedEvents;
 
-/** The validated and packed events of one request; see {@link Producer#prepareRequest}. */
+/** The validated and encoded events of one request; see {@link Producer#prepareRequest}. */
 public final class PreparedRequest {
-  private final PackedEvents events;
+  private final ProduceRequest events;
 
-  PreparedRequest(EventColumns validEvents) {
-    this.events = EventPacker.packEvents(validEvents);
+  /** {@code events} is a request that has only its events. */
+  PreparedRequest(ProduceRequest events) {
+    this.events = events;
   }
 
   public int getEventCount() {
-    return events.getEventCount();
+    return Columns.countEvents(events);
   }
 
-  /** Returns the size of the packed events. */
+  /** Returns the size of the events as they are sent. */
   public int getByteCount() {
     return events.getSerializedSize();
   }
 
-  PackedSlice createSlice(ByteString cursor) {
+  EncodedSlice createSlice(ByteString cursor) {
     Cursors.validateCursor(cursor);
-    return new PackedSlice(events, cursor);
+    return new EncodedSlice(events, cursor);
   }
 }

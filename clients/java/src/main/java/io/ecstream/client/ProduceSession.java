@@ -1,5 +1,6 @@
 package io.ecstream.client;
 
+import io.ecstream.protocol.v1.NodeAddress;
 import com.google.protobuf.ByteString;
 import io.ecstream.client.sending.RequestSender;
 import io.ecstream.protocol.v1.OpenProducerResponse;
@@ -29,15 +30,14 @@ final class ProduceSession
   /** The status names a problem after this long without a commit. */
   private static final long PROBLEM_DELAY_MILLIS = 400;
 
+  private final ProducerChannels shared;
   private final NodeChannels channels;
   private final ProducerOwner owner;
   private final long epoch;
   private final SendWindow window;
   private final SourceStreams streams;
   private final RequestSender<PendingRequest> sender;
-  private final NodeDirectory directory;
   private final int preferredIndex;
-  private Set<Integer> sourceIndexes;
   private long progressMillis;
   private boolean isRefused;
   private boolean isPollScheduled;
@@ -46,36 +46,54 @@ final class ProduceSession
   private volatile ProducerStatus status;
 
   /**
-   * Creates a session that {@link #handleTick} starts.
+   * Creates a session that {@link #startCalls} starts. For the I/O thread.
    *
    * @param template the producer id and epoch, and the committed sequence and cursor
    */
   ProduceSession(
-      NodeChannels channels,
+      ProducerChannels shared,
       ProducerOwner owner,
       ProduceRequest template,
       int maxRequestEvents,
       long maxWindowBytes,
       int preferredIndex) {
-    this.channels = channels;
+    this.shared = shared;
+    this.channels = shared.getChannels();
     this.owner = owner;
     this.epoch = template.getEpoch();
     this.status = new ProducerStatus(template.getFirstSequence(), template.getCursor(), 0, 0, "");
     this.window = new SendWindow(template, maxRequestEvents, maxWindowBytes, this);
-    this.streams = new SourceStreams(channels, this);
+    this.streams = new SourceStreams(shared, this);
     this.preferredIndex = preferredIndex;
-    this.directory = new NodeDirectory(channels.listAddresses());
-    List<Integer> nodeIndexes = channels.listNodeIndexes();
-    this.sourceIndexes = Set.copyOf(nodeIndexes);
-    // The clock of the channels starts at 0, and only the I/O thread may read it.
     this.sender =
         new RequestSender<>(
-            orderSources(nodeIndexes),
+            orderSources(shared.getSourceIndexes()),
             ThreadLocalRandom.current().nextInt(100),
             template.getFirstSequence(),
             streams,
             this,
-            0);
+            channels.getClockNanos());
+  }
+
+  void startCalls() {
+    shared.addSession(this);
+    pollSender();
+  }
+
+  boolean hasRequests() {
+    return sender.hasRequests();
+  }
+
+  void replaceSources(List<Integer> indexes) {
+    if (isSending) {
+      sender.replaceSources(orderSources(indexes), channels.getClockNanos());
+    }
+  }
+
+  void identifySource(int sourceIndex, NodeAddress node) {
+    if (isSending) {
+      sender.identifySource(sourceIndex, node);
+    }
   }
 
   SendWindow getWindow() {
@@ -103,13 +121,10 @@ final class ProduceSession
   }
 
   void handleTick() {
-    if (isSending) {
-      replaceSources(channels.listNodeIndexes());
-    }
     pollSender();
-    if (!sender.hasRequests()) {
-      progressMillis = channels.getClockMillis();
-    } else if (!isRefused && channels.getClockMillis() - progressMillis >= PROBLEM_DELAY_MILLIS) {
+    if (sender.hasRequests()
+        && !isRefused
+        && channels.getClockMillis() - progressMillis >= PROBLEM_DELAY_MILLIS) {
       status = status.withProblem(describeProblem(sender.getActiveSourceIndex()));
     }
   }
@@ -127,6 +142,9 @@ final class ProduceSession
   public void onRequestsSealed() {
     channels.execute(
         () -> {
+          if (!sender.hasRequests()) {
+            progressMillis = channels.getClockMillis();
+          }
           window.takeRequests().forEach(sender::addRequest);
           pollSender();
         });
@@ -141,13 +159,7 @@ final class ProduceSession
   public void onResponse(int sourceIndex, ProduceResponse response) {
     sender.handleResponse(sourceIndex, response, channels.getClockNanos());
     if (response.hasSources() && isSending) {
-      List<String> addresses =
-          directory.recordList(channels.getAddress(sourceIndex), response.getSources());
-      channels.setNodes(addresses);
-      replaceSources(addresses.stream().map(channels::getNodeIndex).toList());
-      for (String address : addresses) {
-        sender.identifySource(channels.getNodeIndex(address), directory.findNode(address));
-      }
+      shared.recordSources(this, sourceIndex, response.getSources());
     }
     schedulePoll();
   }
@@ -214,13 +226,6 @@ final class ProduceSession
       stopWithUnknownOutcome(
           "the producer id was deleted, restored from a backup, or opened so often that the final sequence of this instance is no longer recorded (%s)"
               .formatted(response.getMessage()));
-    }
-  }
-
-  private void replaceSources(List<Integer> indexes) {
-    if (!Set.copyOf(indexes).equals(sourceIndexes)) {
-      sourceIndexes = Set.copyOf(indexes);
-      sender.replaceSources(orderSources(indexes), channels.getClockNanos());
     }
   }
 

@@ -1,5 +1,6 @@
 package io.ecstream.client;
 
+import io.ecstream.protocol.v1.ProduceRequest;
 import com.google.protobuf.ByteString;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.Cursors;
@@ -33,11 +34,13 @@ import org.jspecify.annotations.Nullable;
  * all before it are committed. It fails only if the producer stops permanently, with {@link
  * ProducerFencedException}, {@link UnknownOutcomeException} or another {@link ClientException},
  * which later calls throw too. Futures complete in order on the I/O thread, so callbacks must not
- * block.
+ * block. A process's producers share those threads, and their connections too if they have the same
+ * {@link ClientConfig} object; see {@link ProducerOptions#maxConnectionCount}.
  */
 public final class Producer implements AutoCloseable {
   public static final int MAX_CURSOR_BYTES = Cursors.MAX_BYTES;
 
+  private final ProducerChannels shared;
   private final NodeChannels channels;
   private final Duration timeout;
   private final JobDescription job;
@@ -49,19 +52,19 @@ public final class Producer implements AutoCloseable {
   private boolean isDisconnected;
 
   private Producer(
-      NodeChannels channels,
+      ProducerChannels shared,
       Duration timeout,
       JobDescription job,
       ProducerOwner owner,
       ProduceSession session) {
-    this.channels = channels;
+    this.shared = shared;
+    this.channels = shared.getChannels();
     this.timeout = timeout;
     this.job = job;
     this.validator = new EventValidator(job);
     this.owner = owner;
     this.session = session;
     this.window = session.getWindow();
-    channels.setTickListener(session::handleTick);
   }
 
   /** Opens {@code producerId} with the default options. */
@@ -75,8 +78,8 @@ public final class Producer implements AutoCloseable {
    */
   public static Producer open(ClientConfig config, String producerId, ProducerOptions options)
       throws InterruptedException {
-    NodeChannels channels =
-        new NodeChannels("source", config.sourceAddresses(), config, /* connectsOnDemand= */ true);
+    ProducerChannels shared = ProducerChannels.acquireChannels(config, options.maxConnectionCount());
+    NodeChannels channels = shared.getChannels();
     try {
       int preferredIndex =
           Objects.checkIndex(
@@ -88,17 +91,25 @@ public final class Producer implements AutoCloseable {
           new UnaryCaller(channels, config.timeout(), preferredIndex % channels.getNodeCount());
       JobDescription job = caller.callMethod(IngestGrpc.getGetJobMethod(), options.job());
       ProducerOwner owner = new ProducerOwner(caller, producerId);
-      ProduceSession session =
-          new ProduceSession(
-              channels,
-              owner,
-              owner.openEpoch().toBuilder().setJobEpoch(job.getJobEpoch()).build(),
-              job.getMaxRequestEvents(),
-              options.maxWindowBytes(),
-              preferredIndex);
-      return new Producer(channels, config.timeout(), job, owner, session);
+      ProduceRequest template =
+          owner.openEpoch().toBuilder().setJobEpoch(job.getJobEpoch()).build();
+      Supplier<ProduceSession> startSession =
+          () -> {
+            ProduceSession session =
+                new ProduceSession(
+                    shared,
+                    owner,
+                    template,
+                    job.getMaxRequestEvents(),
+                    options.maxWindowBytes(),
+                    preferredIndex);
+            session.startCalls();
+            return session;
+          };
+      ProduceSession session = CompletableFuture.supplyAsync(startSession, channels::execute).join();
+      return new Producer(shared, config.timeout(), job, owner, session);
     } catch (RuntimeException | InterruptedException e) {
-      channels.close();
+      shared.releaseChannels();
       throw e;
     }
   }
@@ -173,7 +184,7 @@ public final class Producer implements AutoCloseable {
   public CompletableFuture<Long> send(PreparedRequest request, ByteString cursor)
       throws InterruptedException {
     channels.checkMayBlock();
-    List<PackedSlice> slices = List.of(request.createSlice(cursor));
+    List<EncodedSlice> slices = List.of(request.createSlice(cursor));
     return window.addWhenFree(() -> window.addSlices(slices));
   }
 
@@ -183,7 +194,7 @@ public final class Producer implements AutoCloseable {
    */
   public PreparedRequest prepareRequest(EventColumns events) {
     validator.validateEvents(events);
-    return new PreparedRequest(events);
+    return new PreparedRequest(EventPacker.encodeRequest(events, job.getMaxRequestEvents()));
   }
 
   /**
@@ -265,10 +276,13 @@ public final class Producer implements AutoCloseable {
       isDisconnected = true;
       String problem = getStatus().problem();
       channels.executeAndWait(
-          () ->
-              session.stopWithUnknownOutcome(
-                  "the producer was closed" + (problem.isEmpty() ? "" : " (" + problem + ")")));
-      channels.close();
+          () -> {
+            session.stopWithUnknownOutcome(
+                "the producer was closed" + (problem.isEmpty() ? "" : " (" + problem + ")"));
+            shared.removeSession(session);
+          });
+      owner.cancelCalls();
+      shared.releaseChannels();
     }
   }
 
@@ -284,7 +298,7 @@ public final class Producer implements AutoCloseable {
     if (slices.isEmpty()) {
       throw new InvalidEventException("events must hold at least 1 event");
     }
-    List<PackedSlice> packedSlices = new ArrayList<>();
+    List<EncodedSlice> encodedSlices = new ArrayList<>();
     int eventCount = 0;
     for (EventColumns slice : slices) {
       eventCount += Columns.countEvents(slice);
@@ -292,8 +306,8 @@ public final class Producer implements AutoCloseable {
       if (cursor != null) {
         Cursors.validateCursor(cursor);
       }
-      packedSlices.add(new PackedSlice(EventPacker.packEvents(slice), cursor));
+      encodedSlices.add(new EncodedSlice(EventPacker.encodeRequest(slice, job.getMaxRequestEvents()), cursor));
     }
-    return () -> window.addSlices(packedSlices);
+    return () -> window.addSlices(encodedSlices);
   }
 }

@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class ProducerOwner {
   private final UnaryCaller caller;
   private final OpenProducerRequest template;
+  private final PendingResults pendingResults = new PendingResults();
   private final AtomicLong cursorUpdateCount = new AtomicLong();
 
   ProducerOwner(UnaryCaller caller, String producerId) {
@@ -53,8 +54,7 @@ final class ProducerOwner {
    * response has {@code is_opened}, its committed sequence is the final one of that epoch.
    */
   CompletableFuture<OpenProducerResponse> fenceEpoch(long epoch) {
-    return caller.callMethodAsync(
-        IngestGrpc.getOpenProducerMethod(),
+    return startCall(
         template.toBuilder()
             .setOwnerToken(UnaryCaller.createToken())
             .setExpectedEpoch(epoch)
@@ -73,6 +73,17 @@ final class ProducerOwner {
                     .setUpdateNumber(cursorUpdateCount.incrementAndGet())
                     .setCursor(cursor))
             .build();
-    return caller.callMethod(IngestGrpc.getOpenProducerMethod(), request);
+    return UnaryCaller.awaitResult(startCall(request));
+  }
+
+  /** Fails the unanswered calls, whose channels may stay open for other producers. */
+  void cancelCalls() {
+    pendingResults.failResults();
+  }
+
+  private CompletableFuture<OpenProducerResponse> startCall(OpenProducerRequest request) {
+    var result = caller.callMethodAsync(IngestGrpc.getOpenProducerMethod(), request);
+    pendingResults.tryAddResult(result);
+    return result;
   }
 }

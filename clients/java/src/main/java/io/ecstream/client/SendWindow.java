@@ -1,5 +1,6 @@
 package io.ecstream.client;
 
+import io.ecstream.protocol.Columns;
 import com.google.protobuf.ByteString;
 import io.ecstream.protocol.EventPacker;
 import io.ecstream.protocol.v1.PackedEvents;
@@ -90,11 +91,11 @@ final class SendWindow {
   }
 
   /** Adds a request for each slice. */
-  synchronized CompletableFuture<Long> addSlices(List<PackedSlice> slices) {
+  synchronized CompletableFuture<Long> addSlices(List<EncodedSlice> slices) {
     sealBatch();
     CompletableFuture<Long> future = new CompletableFuture<>();
     for (int index = 0; index < slices.size(); index++) {
-      PackedSlice slice = slices.get(index);
+      EncodedSlice slice = slices.get(index);
       cursor = Objects.requireNonNullElse(slice.cursor(), cursor);
       sealRequest(slice.events(), index == slices.size() - 1 ? List.of(future) : List.of());
     }
@@ -111,7 +112,7 @@ final class SendWindow {
   /** Turns the single events added so far into a request. */
   synchronized void sealBatch() {
     if (!openFutures.isEmpty()) {
-      sealRequest(EventPacker.packEvents(openBatch.takeColumns()), openFutures);
+      sealRequest(EventPacker.encodeRequest(openBatch.takeColumns(), maxRequestEvents), openFutures);
       usedBytes -= openBytes;
       openFutures = new ArrayList<>();
       openBytes = 0;
@@ -204,14 +205,14 @@ final class SendWindow {
     }
   }
 
-  private void sealRequest(PackedEvents events, List<CompletableFuture<Long>> futures) {
+  private void sealRequest(ProduceRequest events, List<CompletableFuture<Long>> futures) {
     ProduceRequest message =
         template.toBuilder()
             .setFirstSequence(sealedSequence)
             .setCursor(cursor)
-            .setPackedEvents(events)
+            .mergeFrom(events)
             .build();
-    sealedSequence += events.getEventCount();
+    sealedSequence += Columns.countEvents(events);
     PendingRequest request = new PendingRequest(message, futures);
     usedBytes += request.getRetainedBytes();
     sealedRequests.add(request);

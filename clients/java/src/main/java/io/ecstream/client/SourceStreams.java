@@ -34,35 +34,47 @@ final class SourceStreams implements RequestSender.Transport<PendingRequest> {
     void onClosed(int sourceIndex, Status status);
   }
 
-  private final NodeChannels channels;
+  private record OpenCall(
+ ClientCall<ProduceRequest, ProduceResponse> call, ProducerChannels.Connection connection) {}
+
+  private final ProducerChannels shared;
   private final Listener listener;
-  private final Map<Integer, ClientCall<ProduceRequest, ProduceResponse>> calls = new HashMap<>();
+  private final Map<Integer, OpenCall> calls = new HashMap<>();
   private ProduceRequest.@Nullable Builder bundle;
   private int bundleSourceIndex;
   private long bundleBytes;
 
-  SourceStreams(NodeChannels channels, Listener listener) {
-    this.channels = channels;
+  SourceStreams(ProducerChannels shared, Listener listener) {
+    this.shared = shared;
     this.listener = listener;
   }
 
   @Override
   public void openCall(int sourceIndex) {
     var call =
-        channels.createCall(
+        shared.getChannels().createCall(
             sourceIndex,
             IngestGrpc.getProduceMethod(),
             CallOptions.DEFAULT.withOnReadyThreshold(MAX_BUFFERED_BYTES));
-    calls.put(sourceIndex, call);
-    call.start(new CallListener(sourceIndex, call), HeartbeatHeader.createOnDemandHeaders());
+    OpenCall open = new OpenCall(call, shared.recordCallStart(sourceIndex));
+    calls.put(sourceIndex, open);
+    call.start(new CallListener(sourceIndex, open), HeartbeatHeader.createOnDemandHeaders());
     call.request(Integer.MAX_VALUE);
   }
 
   @Override
   public void abortCall(int sourceIndex) {
-    Objects.requireNonNull(calls.remove(sourceIndex))
-        .cancel("the call has timed out or is not needed", null);
-    channels.replaceConnection(sourceIndex);
+    OpenCall open = Objects.requireNonNull(calls.remove(sourceIndex));
+    cancelCall(open, "the call has timed out");
+    shared.replaceConnection(sourceIndex, open.connection());
+  }
+
+  @Override
+  public void releaseCall(int sourceIndex) {
+    OpenCall open = Objects.requireNonNull(calls.remove(sourceIndex));
+    if (cancelCall(open, "the call is not needed")) {
+      shared.replaceConnection(sourceIndex, open.connection());
+    }
   }
 
   /** Call {@link #flushBundle} after the last request for a source. */
@@ -74,7 +86,7 @@ final class SourceStreams implements RequestSender.Transport<PendingRequest> {
             : request.message();
     if (bundle != null) {
       bundle.addBundledRequests(message);
-    } else if (Objects.requireNonNull(calls.get(sourceIndex)).isReady()) {
+    } else if (Objects.requireNonNull(calls.get(sourceIndex)).call().isReady()) {
       bundle = message.toBuilder();
       bundleSourceIndex = sourceIndex;
     } else {
@@ -90,23 +102,29 @@ final class SourceStreams implements RequestSender.Transport<PendingRequest> {
 
   void flushBundle() {
     if (bundle != null) {
-      Objects.requireNonNull(calls.get(bundleSourceIndex)).sendMessage(bundle.build());
+      Objects.requireNonNull(calls.get(bundleSourceIndex)).call().sendMessage(bundle.build());
       bundle = null;
       bundleBytes = 0;
     }
   }
 
   void cancelCalls() {
-    calls.values().forEach(call -> call.cancel("the producer has stopped", null));
+    calls.values().forEach(open -> cancelCall(open, "the producer has stopped"));
     calls.clear();
+  }
+
+  /** Returns whether it was the last call of its connection. */
+  private boolean cancelCall(OpenCall open, String reason) {
+    open.call().cancel(reason, null);
+    return shared.recordCallEnd(open.connection());
   }
 
   /** Ignores the late callbacks of a cancelled call. */
   private final class CallListener extends ClientCall.Listener<ProduceResponse> {
     private final int sourceIndex;
-    private final ClientCall<ProduceRequest, ProduceResponse> call;
+    private final OpenCall call;
 
-    CallListener(int sourceIndex, ClientCall<ProduceRequest, ProduceResponse> call) {
+    CallListener(int sourceIndex, OpenCall call) {
       this.sourceIndex = sourceIndex;
       this.call = call;
     }
@@ -127,6 +145,7 @@ final class SourceStreams implements RequestSender.Transport<PendingRequest> {
     @Override
     public void onClose(Status status, Metadata trailers) {
       if (calls.remove(sourceIndex, call)) {
+        shared.recordCallEnd(call.connection());
         listener.onClosed(sourceIndex, status);
       }
     }

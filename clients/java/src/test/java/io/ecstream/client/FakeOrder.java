@@ -1,5 +1,6 @@
 package io.ecstream.client;
 
+import io.ecstream.protocol.v1.EventColumns;
 import com.google.protobuf.ByteString;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.EventPacker;
@@ -48,10 +49,11 @@ final class FakeOrder {
     }
     if (request.getFirstSequence() == eventIds.size()) {
       requests.add(request);
-      ByteBuffer ids =
-          Columns.viewColumn(
-              EventPacker.unpackEvents(request.getPackedEvents(), 0, Integer.MAX_VALUE)
-                  .getEventIds());
+      EventColumns events =
+          request.hasEvents()
+              ? request.getEvents()
+              : EventPacker.unpackEvents(request.getPackedEvents(), 0, Integer.MAX_VALUE);
+      ByteBuffer ids = Columns.viewColumn(events.getEventIds());
       while (ids.hasRemaining()) {
         eventIds.add(ids.getLong());
       }

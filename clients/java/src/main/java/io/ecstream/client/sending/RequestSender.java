@@ -55,6 +55,11 @@ public final class RequestSender<R extends RequestSender.Request> {
     /** Ends the call without further responses, and closes its connection. */
     void abortCall(int sourceIndex);
 
+    /** Like {@link #abortCall}, for a call that is not needed. Its connection may be working. */
+    default void releaseCall(int sourceIndex) {
+      abortCall(sourceIndex);
+    }
+
     /** Returns false, and sends nothing, if the call's buffer is full. */
     boolean trySend(int sourceIndex, R request);
   }
@@ -223,7 +228,7 @@ public final class RequestSender<R extends RequestSender.Request> {
       if (call.tryOpen(nowNanos)) {
         transport.openCall(call.sourceIndex);
       } else if (call.tryRelease(nowNanos)) {
-        transport.abortCall(call.sourceIndex);
+        transport.releaseCall(call.sourceIndex);
         calls.rankCalls();
       } else if (call.checkTimeout(nowNanos)) {
         transport.abortCall(call.sourceIndex);
