@@ -1,6 +1,5 @@
 package io.ecstream.protocol;
 
-import io.ecstream.protocol.v1.ProduceRequest;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.packing.ColumnReader;
@@ -12,6 +11,7 @@ import io.ecstream.packing.TextColumn;
 import io.ecstream.packing.TextColumnCodec;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.PackedEvents;
+import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.protocol.v1.ResultBatch;
 import java.nio.ByteBuffer;
 import java.util.function.Supplier;

@@ -44,6 +44,10 @@ public final class EventValidator {
     return safeMagnitude;
   }
 
+  public int getMaxRequestEvents() {
+    return job.getMaxRequestEvents();
+  }
+
   /**
    * Checks the events of one request.
    *

@@ -4,6 +4,7 @@ import io.ecstream.bench.load.LoadSpec;
 import io.ecstream.verify.check.ReferenceKind;
 import io.ecstream.verify.workload.Dataset;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** The parameters from which a generator derives its share of a {@link LoadSpec}. */
 record Assignment(
@@ -21,7 +22,9 @@ record Assignment(
     int producerCount,
     double producerSkew,
     int requestEvents,
-    boolean requiresUniqueIds) {
+    boolean requiresUniqueIds,
+    boolean sendsBursts,
+    @Nullable Integer connectionCount) {
 
   Assignment(
       int generatorIndex,
@@ -44,7 +47,9 @@ record Assignment(
         load.producerCount(),
         load.producerSkew(),
         load.requestEvents(),
-        load.requiresUniqueIds());
+        load.requiresUniqueIds(),
+        load.sendsBursts(),
+        load.connectionCount());
   }
 
   /** A generator checks nothing, so the reference of the result is arbitrary. */
@@ -62,6 +67,8 @@ record Assignment(
         producerSkew,
         requestEvents,
         LoadSpec.DEFAULT_SEND_INTERVAL,
-        requiresUniqueIds);
+        requiresUniqueIds,
+        sendsBursts,
+        connectionCount);
   }
 }

@@ -61,10 +61,11 @@ public record GeneratorProcess(
       List<Integer> indexes =
           load.selectProducers(assignment.generatorIndex(), assignment.generatorCount());
       try (ClusterProducers producers =
-              ClusterProducers.open(ClientConfigs.create(config), indexes);
+              ClusterProducers.open(ClientConfigs.create(config), indexes, load.connectionCount());
           LoadGenerator generator = new LocalGenerator(load, workload, producers, indexes)) {
         progress.accept(
-            "generator %d sends as producers %s".formatted(assignment.generatorIndex(), indexes));
+            "generator %d sends as %d producers"
+                .formatted(assignment.generatorIndex(), indexes.size()));
         followChecker(connection, generator);
       }
     } catch (IOException e) {

@@ -8,11 +8,15 @@ import io.ecstream.client.ProducerOptions;
 import io.ecstream.client.UnknownOutcomeException;
 import io.ecstream.protocol.v1.EventColumns;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,22 +24,49 @@ import org.slf4j.LoggerFactory;
 public final class ClusterProducers implements RequestTarget, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterProducers.class);
 
-  private final Map<Integer, Producer> producerByIndex = new HashMap<>();
+  /** Each opening waits for a commit, and concurrent ones share it. */
+  private static final int MAX_OPENING_THREAD_COUNT = 64;
+
+  private final Map<Integer, Producer> producerByIndex = new ConcurrentHashMap<>();
 
   private ClusterProducers() {}
 
-  /** Opens the producers of {@code indexes}. Consecutive indexes prefer consecutive sources. */
-  public static ClusterProducers open(ClientConfig config, List<Integer> indexes)
+  /**
+   * Opens the producers of {@code indexes}. Consecutive indexes prefer consecutive sources.
+   *
+   * @param connectionCount the most connections to each source; null for the client's default
+   */
+  public static ClusterProducers open(
+      ClientConfig config, List<Integer> indexes, @Nullable Integer connectionCount)
       throws InterruptedException {
+    ProducerOptions options =
+        connectionCount == null
+            ? ProducerOptions.DEFAULTS
+            : ProducerOptions.DEFAULTS.withMaxConnectionCount(connectionCount);
+    String idPrefix = "bench-" + UUID.randomUUID().toString().substring(0, 8) + "-";
     ClusterProducers producers = new ClusterProducers();
-    try {
-      String idPrefix = "bench-" + UUID.randomUUID().toString().substring(0, 8) + "-";
-      for (int index : indexes) {
-        ProducerOptions options = ProducerOptions.DEFAULTS.withPreferredSourceIndex(index);
-        producers.producerByIndex.put(index, Producer.open(config, idPrefix + index, options));
+    Queue<Integer> unopenedIndexes = new ConcurrentLinkedQueue<>(indexes);
+    try (TaskGroup openers = new TaskGroup()) {
+      for (int count = Math.min(indexes.size(), MAX_OPENING_THREAD_COUNT); count > 0; count--) {
+        openers.startTask(
+            "opener",
+            () -> {
+              for (Integer index; (index = unopenedIndexes.poll()) != null; ) {
+                producers.producerByIndex.put(
+                    index,
+                    Producer.open(
+                        config, idPrefix + index, options.withPreferredSourceIndex(index)));
+              }
+            });
       }
+      openers.awaitTasks();
       return producers;
-    } catch (RuntimeException | InterruptedException e) {
+    } catch (ExecutionException e) {
+      producers.close();
+      throw e.getCause() instanceof RuntimeException failure
+          ? failure
+          : new IllegalStateException(e);
+    } catch (InterruptedException e) {
       producers.close();
       throw e;
     }

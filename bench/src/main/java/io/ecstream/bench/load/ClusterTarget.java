@@ -15,6 +15,7 @@ import io.ecstream.protocol.v1.ExportModelResponse;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.verify.check.StartState;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A running cluster, reached through the Java client with fresh producer ids. Nothing else may
@@ -37,14 +38,17 @@ public final class ClusterTarget implements LoadTarget {
    * @param subscription must have consumed every earlier result, since the run advances it
    */
   public static ClusterTarget connect(
-      ClusterConfig config, String subscription, List<Integer> producerIndexes)
+      ClusterConfig config,
+      String subscription,
+      List<Integer> producerIndexes,
+      @Nullable Integer connectionCount)
       throws InterruptedException {
     StartState start = readStartState(config, subscription);
     ClientConfig clientConfig = ClientConfigs.create(config);
     Subscriber subscriber = Subscriber.open(clientConfig, subscription, start.nextOffset());
     try {
       return new ClusterTarget(
-          start, subscriber, ClusterProducers.open(clientConfig, producerIndexes));
+          start, subscriber, ClusterProducers.open(clientConfig, producerIndexes, connectionCount));
     } catch (RuntimeException | InterruptedException e) {
       subscriber.close();
       throw e;

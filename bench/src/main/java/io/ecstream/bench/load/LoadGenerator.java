@@ -10,6 +10,9 @@ public interface LoadGenerator extends AutoCloseable {
   interface Listener {
     void recordSend(int producer, long eventCount);
 
+    /** A measured request was generated {@code lagNanos} after it was due. */
+    default void recordSendLag(long lagNanos) {}
+
     void recordAcknowledgement(AcknowledgedRequest request);
   }
 

@@ -9,6 +9,7 @@ import io.ecstream.verify.workload.Workload;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The offered load of a benchmark.
@@ -19,6 +20,8 @@ import java.util.stream.IntStream;
  * @param sendInterval the time between requests that are not full
  * @param requiresUniqueIds whether to pack every request, as a real producer does; see {@link
  *     #getIdPeriod}
+ * @param sendsBursts whether all events of a request are due at once, so that every request is full
+ * @param connectionCount the most connections to each source; null for the client's default
  */
 public record LoadSpec(
     Dataset data,
@@ -33,7 +36,9 @@ public record LoadSpec(
     double producerSkew,
     int requestEvents,
     Duration sendInterval,
-    boolean requiresUniqueIds) {
+    boolean requiresUniqueIds,
+    boolean sendsBursts,
+    @Nullable Integer connectionCount) {
   public static final Duration DEFAULT_SEND_INTERVAL = Duration.ofMillis(1);
 
   /** At this rate a producer fills a request of 500 events within the default send interval. */
@@ -63,6 +68,9 @@ public record LoadSpec(
     requireArgument(
         producerSkew >= 0 && producerSkew <= 2, "producer skew", producerSkew, "0 to 2");
     requireArgument(requestEvents > 0, "request size", requestEvents, "1 or more");
+    if (connectionCount != null) {
+      requireArgument(connectionCount > 0, "connection count", connectionCount, "1 or more");
+    }
   }
 
   /** Returns the most producers, equally many per source, that still send full requests. */
@@ -106,7 +114,13 @@ public record LoadSpec(
 
   public SendSchedule createSchedule() {
     return new SendSchedule(
-        eventsPerSecond, warmUpEventsPerSecond, producerCount, producerSkew, warmUp, duration);
+        eventsPerSecond,
+        warmUpEventsPerSecond,
+        producerCount,
+        producerSkew,
+        sendsBursts ? requestEvents : 1,
+        warmUp,
+        duration);
   }
 
   private static void requireArgument(boolean isValid, String name, Number value, String expected) {

@@ -3,7 +3,7 @@ package io.ecstream.bench.load;
 import io.ecstream.protocol.v1.EventColumns;
 import java.util.concurrent.CompletableFuture;
 
-/** Takes the requests of a load. Each producer sends from its own thread. */
+/** Takes the requests of a load. Each producer sends from only one thread. */
 public interface RequestTarget {
   /** How a request came to be acknowledged. */
   enum Acknowledgement {

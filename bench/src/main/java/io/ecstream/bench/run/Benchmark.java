@@ -127,7 +127,10 @@ public record Benchmark(
   private LoadTarget connectToCluster(ClusterConfig config, String subscription)
       throws InterruptedException {
     return ClusterTarget.connect(
-        config, subscription, generators == null ? load.selectProducers(0, 1) : List.of());
+        config,
+        subscription,
+        generators == null ? load.selectProducers(0, 1) : List.of(),
+        load.connectionCount());
   }
 
   private LoadOutcome runClusterLoad(

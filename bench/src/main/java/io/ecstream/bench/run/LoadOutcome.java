@@ -93,6 +93,7 @@ record LoadOutcome(
     report.putFigure("ack_latency_p999_ms", producers.getLatencyMillis(99.9));
     report.putFigure("ack_latency_max_ms", producers.getLatencyMillis(100));
     report.putFigure("max_ack_gap_ms", producers.getTimeline().getMaxGapMillis(0, Long.MAX_VALUE));
+    producers.addFigures(report, seconds);
     report.putFigure("offered_events_per_second", Math.round(spec.eventsPerSecond()));
     report.putFigure("duration_seconds", spec.duration().toMillis() / 1e3);
     report.putFigure(

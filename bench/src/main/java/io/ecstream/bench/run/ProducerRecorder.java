@@ -13,7 +13,9 @@ final class ProducerRecorder implements LoadGenerator.Listener {
   private final long[] sentCounts;
   private final long[] acknowledgedCounts;
   private final LatencyDistribution latencies = new LatencyDistribution();
+  private final LatencyDistribution sendLags = new LatencyDistribution();
   private final Timeline timeline;
+  private long requestCount;
   private long refusedCount;
 
   ProducerRecorder(SendSchedule schedule) {
@@ -28,6 +30,11 @@ final class ProducerRecorder implements LoadGenerator.Listener {
     sentCounts[producer] += eventCount;
   }
 
+  @Override
+  public synchronized void recordSendLag(long lagNanos) {
+    sendLags.recordLatency(lagNanos, 1);
+  }
+
   /** Every event of the request gets the latency of its first. */
   @Override
   public synchronized void recordAcknowledgement(LoadGenerator.AcknowledgedRequest request) {
@@ -39,6 +46,7 @@ final class ProducerRecorder implements LoadGenerator.Listener {
     long dueNanos = schedule.getSendNanos(producer, firstSequence);
     timeline.recordArrival(timeNanos, dueNanos);
     if (schedule.getSendNanos(producer, firstSequence + eventCount - 1) >= 0) {
+      requestCount++;
       latencies.recordLatency(timeNanos - dueNanos, eventCount);
       timeline.recordLatency(timeNanos - dueNanos, eventCount);
       if (request.outcome() != Acknowledgement.ACCEPTED) {
@@ -71,6 +79,14 @@ final class ProducerRecorder implements LoadGenerator.Listener {
 
   synchronized double getLatencyMillis(double percentile) {
     return latencies.getPercentileMillis(percentile);
+  }
+
+  /** Adds the rate of the requests, and how late this process has generated them. */
+  synchronized void addFigures(BenchReport report, double elapsedSeconds) {
+    report.putFigure("requests_per_second", Math.round((double) requestCount / elapsedSeconds));
+    if (sendLags.getCount() > 0) {
+      report.putFigure("send_lag_p999_ms", sendLags.getPercentileMillis(99.9));
+    }
   }
 
   Timeline getTimeline() {

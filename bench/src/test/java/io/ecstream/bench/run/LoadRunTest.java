@@ -37,7 +37,9 @@ class LoadRunTest {
           0,
           500,
           LoadSpec.DEFAULT_SEND_INTERVAL,
-          /* requiresUniqueIds= */ false);
+          /* requiresUniqueIds= */ false,
+          /* sendsBursts= */ false,
+          /* connectionCount= */ null);
 
   @Test
   void stalledSenderCountsAsLatencyOfEveryEventThatWasDue() throws Exception {
@@ -94,7 +96,9 @@ class LoadRunTest {
             0,
             500,
             LoadSpec.DEFAULT_SEND_INTERVAL,
-            /* requiresUniqueIds= */ false);
+            /* requiresUniqueIds= */ false,
+            /* sendsBursts= */ false,
+            /* connectionCount= */ null);
     try (FaultyTarget target = new FaultyTarget(Duration.ZERO, Acknowledgement.ACCEPTED)) {
       BenchReport report = createReport(load, target, LoadRun.STALL_TIMEOUT);
       assertThat(report.getViolations()).isEmpty();

@@ -75,7 +75,9 @@ public final class DemoCommand implements Callable<Integer> {
             /* producerSkew= */ 0,
             clusterSpec.job().getBatchEventLimit(),
             SEND_INTERVAL,
-            /* requiresUniqueIds= */ true);
+            /* requiresUniqueIds= */ true,
+            /* sendsBursts= */ false,
+            /* connectionCount= */ null);
     FaultSpec fault =
         new FaultSpec(
             FaultSpec.Kind.KILL,

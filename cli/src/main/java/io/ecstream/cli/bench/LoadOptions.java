@@ -69,6 +69,21 @@ final class LoadOptions {
   private @Nullable Integer requestEvents;
 
   @Option(
+      names = "--bursts",
+      description =
+          "Make the events of each request due at once, so that every request is full, as from a"
+              + " scanner. By default, events are due one by one, and a request leaves within 1 ms.")
+  boolean sendsBursts;
+
+  @Option(
+      names = "--connections",
+      paramLabel = "N",
+      description =
+          "The most connections from a generator to each source, which its producers share."
+              + " Default: the number of cores, and at least 8.")
+  private @Nullable Integer connectionCount;
+
+  @Option(
       names = "--unique-ids",
       description =
           "Pack every request, as a real producer does. By default, a producer whose requests are"
@@ -122,6 +137,8 @@ final class LoadOptions {
         producerSkew,
         Objects.requireNonNullElse(requestEvents, maxEvents),
         LoadSpec.DEFAULT_SEND_INTERVAL,
-        requiresUniqueIds);
+        requiresUniqueIds,
+        sendsBursts,
+        connectionCount);
   }
 }

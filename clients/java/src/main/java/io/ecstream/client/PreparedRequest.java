@@ -1,12 +1,9 @@
 package io.ecstream.client;
 
-import io.ecstream.protocol.Columns;
-import io.ecstream.protocol.v1.ProduceRequest;
 import com.google.protobuf.ByteString;
+import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.Cursors;
-import io.ecstream.protocol.EventPacker;
-import io.ecstream.protocol.v1.EventColumns;
-import io.ecstream.protocol.v1.PackedEvents;
+import io.ecstream.protocol.v1.ProduceRequest;
 
 /** The validated and encoded events of one request; see {@link Producer#prepareRequest}. */
 public final class PreparedRequest {

@@ -1,8 +1,8 @@
 package io.ecstream.client;
 
-import io.ecstream.protocol.v1.NodeAddress;
 import com.google.protobuf.ByteString;
 import io.ecstream.client.sending.RequestSender;
+import io.ecstream.protocol.v1.NodeAddress;
 import io.ecstream.protocol.v1.OpenProducerResponse;
 import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.protocol.v1.ProduceResponse;
@@ -10,7 +10,6 @@ import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -1,6 +1,5 @@
 package io.ecstream.client;
 
-import io.ecstream.protocol.v1.ProduceRequest;
 import com.google.protobuf.ByteString;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.Cursors;
@@ -11,6 +10,7 @@ import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.IngestGrpc;
 import io.ecstream.protocol.v1.JobDescription;
 import io.ecstream.protocol.v1.OpenProducerResponse;
+import io.ecstream.protocol.v1.ProduceRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,7 +78,8 @@ public final class Producer implements AutoCloseable {
    */
   public static Producer open(ClientConfig config, String producerId, ProducerOptions options)
       throws InterruptedException {
-    ProducerChannels shared = ProducerChannels.acquireChannels(config, options.maxConnectionCount());
+    ProducerChannels shared =
+        ProducerChannels.acquireChannels(config, options.maxConnectionCount());
     NodeChannels channels = shared.getChannels();
     try {
       int preferredIndex =
@@ -106,7 +107,8 @@ public final class Producer implements AutoCloseable {
             session.startCalls();
             return session;
           };
-      ProduceSession session = CompletableFuture.supplyAsync(startSession, channels::execute).join();
+      ProduceSession session =
+          CompletableFuture.supplyAsync(startSession, channels::execute).join();
       return new Producer(shared, config.timeout(), job, owner, session);
     } catch (RuntimeException | InterruptedException e) {
       shared.releaseChannels();
@@ -306,7 +308,8 @@ public final class Producer implements AutoCloseable {
       if (cursor != null) {
         Cursors.validateCursor(cursor);
       }
-      encodedSlices.add(new EncodedSlice(EventPacker.encodeRequest(slice, job.getMaxRequestEvents()), cursor));
+      encodedSlices.add(
+          new EncodedSlice(EventPacker.encodeRequest(slice, job.getMaxRequestEvents()), cursor));
     }
     return () -> window.addSlices(encodedSlices);
   }

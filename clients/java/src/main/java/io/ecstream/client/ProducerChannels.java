@@ -19,7 +19,7 @@ final class ProducerChannels {
   /** A producer without requests only opens and closes calls, which can wait for 100 ms. */
   private static final int TICKS_PER_IDLE_POLL = 10;
 
-  private static final Map<ClientConfig, SharedPool<ProducerChannels>> POOLS_BY_CONFIG =
+  private static final IdentityHashMap<ClientConfig, SharedPool<ProducerChannels>> POOLS_BY_CONFIG =
       new IdentityHashMap<>();
 
   /** The TCP connection on which a source's Produce calls have started. */

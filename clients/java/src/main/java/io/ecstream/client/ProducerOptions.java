@@ -13,12 +13,15 @@ import org.jspecify.annotations.Nullable;
  *     spread.
  * @param job the job whose feature columns the events have. The default is the cluster's first job,
  *     so that a job update cannot change the meaning of a program's columns.
- * @param maxConnectionCount the most connections to one source of the producers that are opened with
- *     the same {@link ClientConfig} object. A further producer shares the least used ones. The
+ * @param maxConnectionCount the most connections to one source of the producers that are opened
+ *     with the same {@link ClientConfig} object. A further producer shares the least used ones. The
  *     default is the number of cores, and at least 8.
  */
 public record ProducerOptions(
-    long maxWindowBytes, @Nullable Integer preferredSourceIndex, GetJobRequest job, int maxConnectionCount) {
+    long maxWindowBytes,
+    @Nullable Integer preferredSourceIndex,
+    GetJobRequest job,
+    int maxConnectionCount) {
   public static final ProducerOptions DEFAULTS =
       new ProducerOptions(64L << 20, null, GetJobRequest.getDefaultInstance());
 
@@ -55,12 +58,16 @@ public record ProducerOptions(
     return new ProducerOptions(
         maxWindowBytes,
         preferredSourceIndex,
-        GetJobRequest.newBuilder().setJobEpoch(jobEpoch).build(), maxConnectionCount);
+        GetJobRequest.newBuilder().setJobEpoch(jobEpoch).build(),
+        maxConnectionCount);
   }
 
   /** Selects the latest job at opening. Order the columns by {@link Producer#getJob}. */
   public ProducerOptions withLatestJob() {
     return new ProducerOptions(
-        maxWindowBytes, preferredSourceIndex, GetJobRequest.newBuilder().setIsLatest(true).build(), maxConnectionCount);
+        maxWindowBytes,
+        preferredSourceIndex,
+        GetJobRequest.newBuilder().setIsLatest(true).build(),
+        maxConnectionCount);
   }
 }

@@ -1,9 +1,8 @@
 package io.ecstream.client;
 
-import io.ecstream.protocol.Columns;
 import com.google.protobuf.ByteString;
+import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.EventPacker;
-import io.ecstream.protocol.v1.PackedEvents;
 import io.ecstream.protocol.v1.ProduceRequest;
 import java.util.ArrayList;
 import java.util.List;
@@ -112,7 +111,8 @@ final class SendWindow {
   /** Turns the single events added so far into a request. */
   synchronized void sealBatch() {
     if (!openFutures.isEmpty()) {
-      sealRequest(EventPacker.encodeRequest(openBatch.takeColumns(), maxRequestEvents), openFutures);
+      sealRequest(
+          EventPacker.encodeRequest(openBatch.takeColumns(), maxRequestEvents), openFutures);
       usedBytes -= openBytes;
       openFutures = new ArrayList<>();
       openBytes = 0;

@@ -35,7 +35,7 @@ final class SourceStreams implements RequestSender.Transport<PendingRequest> {
   }
 
   private record OpenCall(
- ClientCall<ProduceRequest, ProduceResponse> call, ProducerChannels.Connection connection) {}
+      ClientCall<ProduceRequest, ProduceResponse> call, ProducerChannels.Connection connection) {}
 
   private final ProducerChannels shared;
   private final Listener listener;
@@ -52,10 +52,12 @@ final class SourceStreams implements RequestSender.Transport<PendingRequest> {
   @Override
   public void openCall(int sourceIndex) {
     var call =
-        shared.getChannels().createCall(
-            sourceIndex,
-            IngestGrpc.getProduceMethod(),
-            CallOptions.DEFAULT.withOnReadyThreshold(MAX_BUFFERED_BYTES));
+        shared
+            .getChannels()
+            .createCall(
+                sourceIndex,
+                IngestGrpc.getProduceMethod(),
+                CallOptions.DEFAULT.withOnReadyThreshold(MAX_BUFFERED_BYTES));
     OpenCall open = new OpenCall(call, shared.recordCallStart(sourceIndex));
     calls.put(sourceIndex, open);
     call.start(new CallListener(sourceIndex, open), HeartbeatHeader.createOnDemandHeaders());

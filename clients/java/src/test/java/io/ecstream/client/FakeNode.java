@@ -1,11 +1,13 @@
 package io.ecstream.client;
 
 import io.ecstream.protocol.ClusterIdHeader;
+import io.grpc.Attributes;
 import io.grpc.BindableService;
 import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
+import io.grpc.ServerTransportFilter;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -22,6 +24,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** A restartable gRPC server on a loopback port, with a timer for heartbeats. */
@@ -29,6 +32,8 @@ abstract class FakeNode implements AutoCloseable {
   volatile boolean isUnresponsive;
   volatile boolean isHealthy = true;
   volatile String clusterId = "original";
+
+  final AtomicInteger openConnectionCount = new AtomicInteger();
 
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
   private @Nullable Server server;
@@ -44,6 +49,19 @@ abstract class FakeNode implements AutoCloseable {
             .channelType(NioServerSocketChannel.class)
             .bossEventLoopGroup(group)
             .workerEventLoopGroup(group);
+    builder.addTransportFilter(
+        new ServerTransportFilter() {
+          @Override
+          public Attributes transportReady(Attributes attributes) {
+            openConnectionCount.incrementAndGet();
+            return attributes;
+          }
+
+          @Override
+          public void transportTerminated(@Nullable Attributes attributes) {
+            openConnectionCount.addAndGet(attributes == null ? 0 : -1);
+          }
+        });
     createServices().forEach(builder::addService);
     server = builder.intercept(this::checkClusterId).build().start();
     port = server.getPort();

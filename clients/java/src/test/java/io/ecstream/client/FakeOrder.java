@@ -1,9 +1,9 @@
 package io.ecstream.client;
 
-import io.ecstream.protocol.v1.EventColumns;
 import com.google.protobuf.ByteString;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.EventPacker;
+import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.OpenProducerRequest;
 import io.ecstream.protocol.v1.OpenProducerResponse;
 import io.ecstream.protocol.v1.ProduceRequest;

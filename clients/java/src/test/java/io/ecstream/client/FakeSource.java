@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Serves Ingest from a {@link FakeOrder}, with switchable faults. */
@@ -51,10 +52,15 @@ final class FakeSource extends FakeNode {
   volatile @Nullable ActiveNodes activeSources;
 
   private final List<ProduceResponse> withheldResponses = new ArrayList<>();
-  private final FakeOrder order;
+  private final Function<String, FakeOrder> orders;
 
   FakeSource(FakeOrder order) {
-    this.order = order;
+    this(producerId -> order);
+  }
+
+  /** {@code orders} returns the state of a producer id. */
+  FakeSource(Function<String, FakeOrder> orders) {
+    this.orders = orders;
   }
 
   @Override
@@ -82,7 +88,7 @@ final class FakeSource extends FakeNode {
     boolean isResponseLost = losesResponses;
     ProduceResponse response =
         request.getFirstSequence() < refusedSequence
-            ? order.applyRequest(request)
+            ? orders.apply(request.getProducerId()).applyRequest(request)
             : ProduceResponse.newBuilder()
                 .setStatus(ProduceResponse.Status.STATUS_REFUSED)
                 .setFirstSequence(request.getFirstSequence())
@@ -126,7 +132,7 @@ final class FakeSource extends FakeNode {
     public void openProducer(
         OpenProducerRequest request, StreamObserver<OpenProducerResponse> response) {
       if (!isUnresponsive) {
-        response.onNext(order.openProducer(request));
+        response.onNext(orders.apply(request.getProducerId()).openProducer(request));
         response.onCompleted();
       }
     }

@@ -2,7 +2,6 @@ package io.ecstream.server.api;
 
 import io.ecstream.protocol.HeartbeatHeader;
 import io.grpc.Context;
-import io.grpc.Contexts;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
@@ -17,9 +16,14 @@ public final class HeartbeatModeInterceptor implements ServerInterceptor {
       ServerCall<RequestT, ResponseT> call,
       Metadata headers,
       ServerCallHandler<RequestT, ResponseT> next) {
-    return HeartbeatHeader.isOnDemand(headers)
-        ? Contexts.interceptCall(
-            Context.current().withValue(IS_ON_DEMAND, true), call, headers, next)
-        : next.startCall(call, headers);
+    // The service method runs within startCall, so the requests need no context.
+    Context context =
+        Context.current().withValue(IS_ON_DEMAND, HeartbeatHeader.isOnDemand(headers));
+    Context previous = context.attach();
+    try {
+      return next.startCall(call, headers);
+    } finally {
+      context.detach(previous);
+    }
   }
 }

@@ -20,6 +20,7 @@ public final class IngestService extends IngestGrpc.IngestImplBase {
   private final SourceRole source;
 
   private final Semaphore byteBudget;
+  private final ArrivalClock arrivals;
 
   public IngestService(Environment environment, SourceRole source) {
     this(environment, source, new Semaphore(ApiLimits.BUDGET_BYTES));
@@ -29,6 +30,7 @@ public final class IngestService extends IngestGrpc.IngestImplBase {
     this.byteBudget = byteBudget;
     this.environment = environment;
     this.source = source;
+    arrivals = new ArrivalClock(environment.getNanoTime());
   }
 
   @Override
@@ -56,6 +58,7 @@ public final class IngestService extends IngestGrpc.IngestImplBase {
         source,
         source.getPreparer(),
         byteBudget,
+        arrivals,
         (ServerCallStreamObserver<ProduceResponse>) observer);
   }
 }

@@ -1,7 +1,6 @@
 package io.ecstream.server.api;
 
 import static io.ecstream.server.runtime.Timeouts.BUSY_POLL_INTERVAL_NANOS;
-import static io.ecstream.server.runtime.Timeouts.RUN_INTERVAL_NANOS;
 
 import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.protocol.v1.ProduceResponse;
@@ -47,6 +46,7 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
   private final SourceRole source;
   private final RequestPreparer preparer;
   private final Semaphore byteBudget;
+  private final ArrivalClock arrivals;
   private final WindowReservation window;
   private final ServerCallStreamObserver<ProduceResponse> observer;
   private final BundlingResponseStream responses;
@@ -61,19 +61,18 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
   /** gRPC thread only. */
   private boolean isDiscarding;
 
-  /** When the latest request arrived. gRPC thread only. */
-  private long arrivalNanos;
-
   ProduceRequestObserver(
       Environment environment,
       SourceRole source,
       RequestPreparer preparer,
       Semaphore byteBudget,
+      ArrivalClock arrivals,
       ServerCallStreamObserver<ProduceResponse> observer) {
     this.environment = environment;
     this.source = source;
     this.preparer = preparer;
     this.byteBudget = byteBudget;
+    this.arrivals = arrivals;
     window = new WindowReservation(byteBudget);
     this.observer = observer;
     responses =
@@ -82,7 +81,6 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
                 observer, RESPONSE_BUFFER_BYTES, () -> environment.execute(this::requestMore)),
             environment::execute);
     call = new ProduceCall(responses, HeartbeatModeInterceptor.IS_ON_DEMAND.get());
-    arrivalNanos = environment.getNanoTime() - RUN_INTERVAL_NANOS;
     observer.disableAutoRequest();
     observer.request(READ_AHEAD_REQUESTS);
     environment.execute(() -> source.registerCall(call));
@@ -153,11 +151,9 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
    * waits for its run anyway, so it can wait for the next poll instead of waking the role thread.
    */
   private long recordArrival() {
-    long previousNanos = arrivalNanos;
-    arrivalNanos = environment.getNanoTime();
+    long arrivalNanos = environment.getNanoTime();
     boolean canWait =
-        arrivalNanos - previousNanos < RUN_INTERVAL_NANOS
-            && requestedCount.get() > READ_AHEAD_REQUESTS / 2;
+        arrivals.recordArrival(arrivalNanos) && requestedCount.get() > READ_AHEAD_REQUESTS / 2;
     return canWait ? arrivalNanos + BUSY_POLL_INTERVAL_NANOS : arrivalNanos;
   }
 

@@ -45,8 +45,11 @@ final class ChargeQueue {
     return charges.stream().map(ProducerCharge.Builder::build).toList();
   }
 
-  Stream<String> streamProducerIds() {
-    return sharesByProducer.keySet().stream();
+  /** Returns the producers whose share exceeds {@code minBytes}. */
+  Stream<String> streamProducerIds(double minBytes) {
+    return sharesByProducer.entrySet().stream()
+        .filter(entry -> (double) entry.getValue().chargedBytes > minBytes)
+        .map(Map.Entry::getKey);
   }
 
   long getChargedBytes() {

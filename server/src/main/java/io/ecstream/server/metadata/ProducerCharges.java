@@ -36,7 +36,9 @@ public final class ProducerCharges {
   /** Counts the producers that have more than {@code minFraction} of all charged bytes. */
   public long countProducers(double minFraction) {
     double minBytes = minFraction * (double) getChargedBytes();
-    return Stream.concat(payloadCharges.streamProducerIds(), resultCharges.streamProducerIds())
+    return Stream.concat(
+            payloadCharges.streamProducerIds(minBytes / 2),
+            resultCharges.streamProducerIds(minBytes / 2))
         .filter(producerId -> (double) getChargedBytes(producerId) > minBytes)
         .distinct()
         .count();

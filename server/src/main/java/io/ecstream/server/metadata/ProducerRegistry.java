@@ -10,9 +10,11 @@ import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.ProducerState;
 import io.grpc.Status;
 import java.nio.charset.StandardCharsets;
-import java.util.NavigableMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** The producer ids that exist or were deleted, and their charge against the metadata limits. */
@@ -22,7 +24,10 @@ public final class ProducerRegistry {
 
   private static final int PAGE_SIZE = 500;
 
-  private final NavigableMap<String, ProducerState> producers = new TreeMap<>();
+  /** Every node looks up each request's producer here, several times. */
+  private final Map<String, ProducerState> producers = new HashMap<>();
+
+  private final NavigableSet<String> sortedIds = new TreeSet<>();
   private final DeletedProducerSet deletedIds;
   private long deletionEpoch;
   private long chargedBytes;
@@ -34,7 +39,8 @@ public final class ProducerRegistry {
   }
 
   void writeSnapshot(MetadataSnapshot.Builder snapshot) {
-    snapshot.putAllProducers(producers).setDeletionEpoch(deletionEpoch);
+    sortedIds.forEach(producerId -> snapshot.putProducers(producerId, getProducer(producerId)));
+    snapshot.setDeletionEpoch(deletionEpoch);
     deletedIds.writeSnapshot(snapshot);
   }
 
@@ -61,7 +67,7 @@ public final class ProducerRegistry {
   /** Returns the existing ids that start with {@code prefix} and sort after {@code afterId}. */
   public Stream<ProducerDescription> streamProducers(String prefix, String afterId) {
     boolean startsAtPrefix = afterId.compareTo(prefix) < 0;
-    return producers.tailMap(startsAtPrefix ? prefix : afterId, startsAtPrefix).keySet().stream()
+    return sortedIds.tailSet(startsAtPrefix ? prefix : afterId, startsAtPrefix).stream()
         .takeWhile(producerId -> producerId.startsWith(prefix))
         .map(this::describeProducer);
   }
@@ -97,6 +103,9 @@ public final class ProducerRegistry {
 
   void putProducer(String producerId, ProducerState producer) {
     ProducerState previous = producers.put(producerId, producer);
+    if (previous == null) {
+      sortedIds.add(producerId);
+    }
     chargedBytes += producer.getCursor().size();
     chargedBytes += previous == null ? computeIdCharge(producerId) : -previous.getCursor().size();
   }
@@ -151,6 +160,7 @@ public final class ProducerRegistry {
         deletedIds.addId(producerId);
       }
       if (producers.remove(producerId) != null) {
+        sortedIds.remove(producerId);
         chargedBytes -= computeIdCharge(producerId) + producer.getCursor().size();
         deletionEpoch = Math.max(deletionEpoch, producer.getEpoch() + 1);
       }

@@ -13,11 +13,8 @@ import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.Payload;
-import io.ecstream.server.wire.RowRange;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.LongFunction;
 
 /**
@@ -33,8 +30,18 @@ public final class PayloadFormat {
 
   private PayloadFormat() {}
 
-  /** The events of one request, with the feature columns of the job of {@code jobEpoch}. */
-  public record Segment(PackedEvents events, long jobEpoch) {}
+  /** The events of one or more requests, with the feature columns of {@code jobEpoch}. */
+  public record Segment(PackedEvents events, long jobEpoch) implements RequestEvents {
+    @Override
+    public int getByteCount() {
+      return events.getSerializedSize();
+    }
+
+    @Override
+    public Segment toSegment() {
+      return this;
+    }
+  }
 
   /** Returns a concatenation that shares the features of large segments, most of its bytes. */
   public static ByteString writePayload(List<Segment> segments) {
@@ -80,15 +87,13 @@ public final class PayloadFormat {
           "the payload of micro-batch %d has format version %d, but this release reads up to %d; run a newer release"
               .formatted(entries.getFirst().getBatch(), payload.getFormatVersion(), VERSION));
     }
-    NavigableMap<Integer, Segment> segmentsByFirstRow = new TreeMap<>();
-    int firstRow = 0;
+    SegmentIndex segmentIndex = new SegmentIndex(mappings);
     for (int index = 0; index < segments.size(); index++) {
-      PackedEvents events = parseSegment(segments.get(index));
-      segmentsByFirstRow.put(firstRow, new Segment(events, payload.getJobEpochs(index)));
-      firstRow += events.getEventCount();
+      segmentIndex.addSegment(
+          new Segment(parseSegment(segments.get(index)), payload.getJobEpochs(index)));
     }
     return entries.stream()
-        .map(entry -> joinSegments(selectAcceptedSegments(entry, segmentsByFirstRow), mappings))
+        .map(entry -> joinSegments(segmentIndex.selectAcceptedRows(entry), mappings))
         .toList();
   }
 
@@ -100,22 +105,6 @@ public final class PayloadFormat {
     BulkFields.extractValues(bytes, PackedEvents.FEATURES_FIELD_NUMBER, events)
         .forEach(events::setFeatures);
     return events.build();
-  }
-
-  /** A request is accepted whole, so each row range consists of whole segments. */
-  private static List<Segment> selectAcceptedSegments(
-      OrderedBatch entry, NavigableMap<Integer, Segment> segmentsByFirstRow) {
-    if (entry.getAcceptedRowsCount() == 0) {
-      return List.copyOf(segmentsByFirstRow.values());
-    }
-    List<Segment> segments = new ArrayList<>();
-    for (RowRange rows : entry.getAcceptedRowsList()) {
-      segments.addAll(
-          segmentsByFirstRow
-              .subMap(rows.getFirstRow(), rows.getFirstRow() + rows.getRowCount())
-              .values());
-    }
-    return segments;
   }
 
   private static MicroBatch joinSegments(

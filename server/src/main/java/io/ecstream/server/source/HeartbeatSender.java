@@ -18,43 +18,47 @@ final class HeartbeatSender {
   /** Spreads a change over time, since a burst to all idle calls would stall the role thread. */
   private static final int IDLE_UPDATES_PER_INTERVAL = 128;
 
-  private final Environment environment;
   private final ClusterView view;
   private final RunBuilder runs;
   private final SourceWeights weights;
   private final List<ProduceCall> calls = new ArrayList<>();
   private final Interval interval = Interval.ofNanos(CLIENT_HEARTBEAT_INTERVAL_NANOS);
+  private final Interval removalInterval = Interval.ofMillis(1000);
+  private final CallCredit credit;
   private int updateIndex;
 
   HeartbeatSender(
       Environment environment, ClusterView view, RunBuilder runs, SourceWeights weights) {
-    this.environment = environment;
     this.view = view;
     this.runs = runs;
     this.weights = weights;
+    // Twice the bound on uncommitted bytes, so that the next runs are here.
+    credit =
+        new CallCredit(
+            Math.min(2 * RunBuilder.MAX_UNCOMMITTED_BYTES, environment.getMaxQueueBytes() / 4));
   }
 
   void addCall(ProduceCall call) {
     calls.add(call);
   }
 
-  /** The busy calls share twice the bound on uncommitted bytes, so that the next runs are here. */
   void poll(BooleanSupplier canCommit, long nowNanos) {
     if (!interval.tryRestart(nowNanos)) {
       return;
     }
-    calls.removeIf(ProduceCall::isClosed);
-    long busyCount = calls.stream().filter(call -> call.getUnansweredCount() > 0).count();
+    if (removalInterval.tryRestart(nowNanos)) {
+      calls.removeIf(ProduceCall::isClosed);
+    }
+    List<ProduceCall> activeCalls =
+        calls.stream().filter(call -> !call.isIdle() && !call.isClosed()).toList();
     ProduceResponse heartbeat =
         ProduceResponse.newBuilder()
             .setIsHealthy(canCommit.getAsBoolean())
             .setIsThrottled(runs.takeThrottledFlag())
             .addAllSourceWeights(weights.listReducedWeights())
-            .setCreditBytes(
-                Math.min(2 * RunBuilder.MAX_UNCOMMITTED_BYTES, environment.getMaxQueueBytes() / 4)
-                    / Math.max(1, busyCount))
+            .setCreditBytes(credit.updateCredit(activeCalls))
             .build();
-    for (ProduceCall call : calls) {
+    for (ProduceCall call : activeCalls) {
       if (call.isHeartbeatDue(heartbeat)) {
         call.sendHeartbeat(heartbeat, view.getActiveNodes());
       }

@@ -1,7 +1,7 @@
 package io.ecstream.server.source;
 
 import io.ecstream.protocol.v1.ProduceResponse;
-import io.ecstream.server.payload.PayloadFormat.Segment;
+import io.ecstream.server.payload.RequestEvents;
 import io.ecstream.server.wire.ProducerRange;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  *     committed them under an earlier job
  */
 public record PreparedRequest(
-    ProducerRange range, Segment segment, @Nullable ProduceResponse rejection) {
+    ProducerRange range, RequestEvents events, @Nullable ProduceResponse rejection) {
   int getPayloadBytes() {
-    return segment.events().getSerializedSize();
+    return events.getByteCount();
   }
 }

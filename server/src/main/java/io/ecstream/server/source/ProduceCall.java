@@ -24,6 +24,7 @@ public final class ProduceCall {
   private long earlierReceivedCount;
 
   private long sentEpoch;
+  private long pendingBytes;
   private int unansweredCount;
   private boolean isInputFinished;
 
@@ -76,6 +77,23 @@ public final class ProduceCall {
     unansweredCount--;
     responses.send(response);
     closeIfFinished();
+  }
+
+  /** {@code byteCount} is positive when a request is accepted, and negative at its end. */
+  void addPendingBytes(int byteCount) {
+    pendingBytes += byteCount;
+  }
+
+  long getPendingBytes() {
+    return pendingBytes;
+  }
+
+  /** Returns whether no heartbeat is due in this interval, whatever its figures are. */
+  boolean isIdle() {
+    return hasOnDemandHeartbeats
+        && sentHeartbeat != null
+        && unansweredCount == 0
+        && receivedCount == earlierReceivedCount;
   }
 
   int getUnansweredCount() {

@@ -20,6 +20,7 @@ import io.ecstream.server.metadata.BacklogCharge;
 import io.ecstream.server.metadata.JobCatalog;
 import io.ecstream.server.payload.BoundedValues;
 import io.ecstream.server.payload.PayloadFormat.Segment;
+import io.ecstream.server.payload.RequestEvents;
 import io.ecstream.server.wire.ProducerRange;
 
 /** The per-event work of accepting a request. Thread-safe, so it runs off the role thread. */
@@ -30,7 +31,7 @@ public final class RequestPreparer {
 
   private static final int MAX_CACHED_VALIDATORS = 64;
 
-  private record ValidEvents(ProducerRange.Builder range, PackedEvents packed) {}
+  private record ValidEvents(ProducerRange.Builder range, RequestEvents events) {}
 
   private record ValidatorKey(long featuresEpoch, long latestEpoch) {}
 
@@ -51,7 +52,7 @@ public final class RequestPreparer {
   }
 
   /**
-   * Validates the request, and packs its events if the producer has not.
+   * Validates the request, and packs its events unless they are packed or few.
    *
    * @throws IllegalArgumentException if a field other than the events is invalid
    */
@@ -87,7 +88,7 @@ public final class RequestPreparer {
     EventValidator boundedValidator = validators.bounded();
     if (boundedValidator != null) {
       try {
-        return createPreparedRequest(request, validateEvents(request, boundedValidator));
+        return createPreparedRequest(validateEvents(request, boundedValidator));
       } catch (InvalidEventException _) {
         // The exact validator decides whether the request is invalid or only has large values.
       }
@@ -99,8 +100,9 @@ public final class RequestPreparer {
           .getValidationBuilder()
           .setJobEpoch(key.latestEpoch())
           .setMaxMagnitude(
-              BoundedValues.findMaxMagnitude(valid.packed(), validators.featureCount()));
-      return createPreparedRequest(request, valid);
+              BoundedValues.findMaxMagnitude(
+                  valid.events().toSegment().events(), validators.featureCount()));
+      return createPreparedRequest(valid);
     } catch (InvalidEventException exception) {
       return createRejection(
           request, ProduceResponse.Status.STATUS_INVALID, String.valueOf(exception.getMessage()));
@@ -130,26 +132,30 @@ public final class RequestPreparer {
             .build());
   }
 
-  private static PreparedRequest createPreparedRequest(ProduceRequest request, ValidEvents valid) {
-    return new PreparedRequest(
-        valid.range().build(), new Segment(valid.packed(), request.getJobEpoch()), null);
+  private static PreparedRequest createPreparedRequest(ValidEvents valid) {
+    return new PreparedRequest(valid.range().build(), valid.events(), null);
   }
 
   private static ValidEvents validateEvents(ProduceRequest request, EventValidator validator) {
-    PackedEvents packed;
+    RequestEvents validEvents;
     EventTotals totals;
     int resultBytes;
     if (request.hasPackedEvents()) {
-      packed = request.getPackedEvents();
+      PackedEvents packed = request.getPackedEvents();
       totals = validator.validatePackedEvents(packed);
       resultBytes =
           countResultBytes(
               totals, !packed.getTextIds().isEmpty(), !packed.getServedPredictions().isEmpty());
-      packed = removeUnusedBytes(packed, totals, resultBytes);
+      validEvents =
+          new Segment(removeUnusedBytes(packed, totals, resultBytes), request.getJobEpoch());
     } else {
       EventColumns events = request.getEvents();
       validator.validateEvents(events);
-      packed = EventPacker.packEvents(events);
+      RequestEvents unpacked = new RequestEvents.Unpacked(events, request.getJobEpoch());
+      validEvents =
+          EventPacker.isSmallRequest(events, validator.getMaxRequestEvents())
+              ? unpacked
+              : unpacked.toSegment();
       totals = EventTotals.countEvents(events);
       resultBytes =
           countResultBytes(
@@ -162,7 +168,7 @@ public final class RequestPreparer {
             .setEventCount(totals.eventCount())
             .setLabelledCount(totals.labelledCount())
             .setResultBytes(resultBytes);
-    return new ValidEvents(range, packed);
+    return new ValidEvents(range, validEvents);
   }
 
   /** A sink stores the producer's columns, so they must not exceed the results' charge. */

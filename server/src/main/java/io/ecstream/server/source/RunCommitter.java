@@ -29,6 +29,9 @@ final class RunCommitter {
    */
   record RunOutcome(Outcome outcome, boolean isOrdered) {}
 
+  /** The stages of a run with more requests are timed for this many, evenly spaced. */
+  private static final int MAX_TIMED_REQUESTS = 64;
+
   private final Environment environment;
   private final MetadataReplica replica;
   private final RecordReplicator replicator;
@@ -57,15 +60,18 @@ final class RunCommitter {
     maxBatchEvents = config.job().getBatchEventLimit();
   }
 
-  void commitRun(List<PendingRequest> requests, Consumer<RunOutcome> completion) {
+  void commitRun(PackedRun run, Consumer<RunOutcome> completion) {
+    List<PendingRequest> requests = run.requests();
     long startNanos = environment.getNanoTime();
-    requests.forEach(
-        request -> stages.recordTime(Stage.QUEUE, startNanos - request.arrivalNanos()));
+    int sampleCount = Math.min(requests.size(), MAX_TIMED_REQUESTS);
+    for (int sample = 0; sample < sampleCount; sample++) {
+      PendingRequest request = requests.get(sample * requests.size() / sampleCount);
+      stages.recordTime(Stage.QUEUE, startNanos - request.arrivalNanos());
+    }
     replicator.replicateRecord(
-        PayloadFormat.writePayload(
-            requests.stream().map(request -> request.prepared().segment()).toList()),
+        PayloadFormat.writePayload(run.segments()),
         record -> {
-          stages.recordTime(Stage.STORE, environment.getNanoTime() - startNanos, requests.size());
+          stages.recordTime(Stage.STORE, environment.getNanoTime() - startNanos, sampleCount);
           proposeRun(requests, record, completion);
         });
   }
@@ -102,7 +108,8 @@ final class RunCommitter {
         Command.newBuilder().setCommitRecord(command),
         outcome -> {
           long nowNanos = environment.getNanoTime();
-          stages.recordTime(Stage.COMMIT, nowNanos - startNanos, requests.size());
+          stages.recordTime(
+              Stage.COMMIT, nowNanos - startNanos, Math.min(requests.size(), MAX_TIMED_REQUESTS));
           meter.recordCommit(nowNanos - startNanos, nowNanos);
           boolean isOrdered =
               replica.getState().getOrder().findRetainedRecord(record.getId()) != null;

@@ -1,13 +1,13 @@
 package io.ecstream.server.source;
 
-import io.ecstream.server.payload.PayloadFormat.Segment;
+import io.ecstream.server.payload.RequestEvents;
 import io.ecstream.server.wire.ProducerRange;
 import org.jspecify.annotations.Nullable;
 
 /** Observes the requests of a {@link SourceRole}, on its role thread. */
 public interface SourceListener {
-  /** {@code segment} has the events of one request that passed the backlog bound. */
-  default void handleAdmission(Segment segment) {}
+  /** {@code events} are those of one request that passed the backlog bound. */
+  default void handleAdmission(RequestEvents events) {}
 
   /** {@code reason} is null if the request only follows a refused one of its call. */
   default void handleRefusal(int eventCount, @Nullable String reason) {}

@@ -45,6 +45,7 @@ public final class SourceRole implements Role {
   private final JobDescriber jobDescriber;
   private final CreditBalance credit;
   private final RunBuilder runs;
+  private final RunPacker packer;
   private final RunCommitter committer;
   private final RecordReplicator replicator;
   private final ResultBackup resultBackup;
@@ -89,6 +90,7 @@ public final class SourceRole implements Role {
         new CreditBalance(
             config.job().getBatchEventLimit(), competitors, environment.getNanoTime());
     runs = new RunBuilder(sourceCount, credit, this::tryDiscardRequest, environment.getNanoTime());
+    packer = new RunPacker(environment::compute, config.job().getBatchEventLimit(), this::startRun);
     committer =
         new RunCommitter(
             environment,
@@ -162,7 +164,8 @@ public final class SourceRole implements Role {
       return;
     }
     shares.addUncommittedBytes(range.getProducerId(), chargedBytes);
-    listener.handleAdmission(request.segment());
+    call.addPendingBytes(request.getPayloadBytes());
+    listener.handleAdmission(request.events());
     runs.addRequest(
         new PendingRequest(
             call,
@@ -197,7 +200,7 @@ public final class SourceRole implements Role {
     indexLimit.poll(nowNanos);
     replicator.poll(nowNanos);
     runs.takeRuns(order.getNextOffset(), services.isUpdateChainBehind(), nowNanos)
-        .forEach(this::startRun);
+        .forEach(packer::packRun);
     latencyMeter.recordPoll(pollIntervalNanos, nowNanos);
     weights.poll(nowNanos);
     if (prober.isProbeDue(nowNanos) && canCommit()) {
@@ -317,13 +320,14 @@ public final class SourceRole implements Role {
     return true;
   }
 
-  private void startRun(List<PendingRequest> requests) {
+  private void startRun(PackedRun run) {
+    List<PendingRequest> requests = run.requests();
     long admissionNanos =
         requests.stream().mapToLong(PendingRequest::arrivalNanos).min().orElseThrow();
     listener.handleRecordStart(admissionNanos);
     prober.recordRunStart();
     committer.commitRun(
-        requests,
+        run,
         end -> {
           prober.recordRunEnd();
           int committedCount = answerRequests(requests, end.outcome());
@@ -356,5 +360,6 @@ public final class SourceRole implements Role {
 
   private void releaseRequest(PendingRequest request) {
     shares.addUncommittedBytes(request.getRange().getProducerId(), -request.chargedBytes());
+    request.call().addPendingBytes(-request.prepared().getPayloadBytes());
   }
 }

@@ -9,6 +9,7 @@ import io.ecstream.packing.FloatMatrix;
 import io.ecstream.protocol.v1.PackedEvents;
 import io.ecstream.server.metadata.JobCatalog;
 import io.ecstream.server.payload.PayloadFormat.Segment;
+import io.ecstream.server.payload.RequestEvents;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.status.FeatureStatistics.Summary;
 import io.ecstream.server.wire.FeatureFigures;
@@ -80,8 +81,8 @@ final class FeatureMonitor {
         .register(registry);
   }
 
-  /** {@code payload} holds one validated request. */
-  void sampleRequest(Segment segment, long nowNanos) {
+  /** {@code events} are one validated request. */
+  void sampleRequest(RequestEvents events, long nowNanos) {
     if (isSampling || !budget.hasBalance(nowNanos)) {
       return;
     }
@@ -89,7 +90,7 @@ final class FeatureMonitor {
     isSampling = true;
     sampleNanos = nowNanos;
     environment.compute(
-        () -> addSample(segment, nowNanos),
+        () -> addSample(events.toSegment(), nowNanos),
         outcome -> {
           isSampling = false;
           summary = outcome.summary();

@@ -1,7 +1,7 @@
 package io.ecstream.server.status;
 
 import com.google.common.collect.TreeMultiset;
-import io.ecstream.server.payload.PayloadFormat.Segment;
+import io.ecstream.server.payload.RequestEvents;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.runtime.LatencyTimers;
@@ -110,8 +110,8 @@ public final class ObservedSource implements Role, SourceListener {
   }
 
   @Override
-  public void handleAdmission(Segment segment) {
-    features.sampleRequest(segment, lastPollNanos);
+  public void handleAdmission(RequestEvents events) {
+    features.sampleRequest(events, lastPollNanos);
   }
 
   @Override

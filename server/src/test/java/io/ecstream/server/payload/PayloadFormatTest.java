@@ -69,6 +69,14 @@ class PayloadFormatTest {
   }
 
   @Test
+  void readsRowRangesThatCutSegments() {
+    assertRows(readBatch(acceptRows(3, 2), threeSegments), 3, 4);
+    assertRows(readBatch(acceptRows(5, 30), threeSegments), IntStream.range(5, 35).toArray());
+    assertRows(
+        readBatch(acceptTwoRowsFrom(0, 9, 19, 38), threeSegments), 0, 1, 9, 10, 19, 20, 38, 39);
+  }
+
+  @Test
   void readsEachMicroBatchOfARun() {
     List<MicroBatch> batches =
         PayloadFormat.readMicroBatches(

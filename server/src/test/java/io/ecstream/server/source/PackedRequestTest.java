@@ -73,7 +73,7 @@ class PackedRequestTest {
 
     PreparedRequest prepared = prepareEvents(events);
 
-    PackedEvents stored = prepared.segment().events();
+    PackedEvents stored = prepared.events().toSegment().events();
     assertThat(stored.getSerializedSize()).isLessThan(prepared.range().getResultBytes());
     assertThat(EventPacker.unpackEvents(stored, 2, Integer.MAX_VALUE))
         .isEqualTo(EventPacker.unpackEvents(events, 2, Integer.MAX_VALUE));
@@ -81,9 +81,12 @@ class PackedRequestTest {
 
   @Test
   void dropsATextIdColumnWithoutText() {
-    assertThat(prepareEvents(replaceColumn("text_ids", parseHex("00 01 0000 0000"))).segment())
+    assertThat(
+            prepareEvents(replaceColumn("text_ids", parseHex("00 01 0000 0000")))
+                .events()
+                .toSegment())
         .matches(segment -> segment.events().getEventCount() > 0)
-        .isEqualTo(prepareEvents(replaceColumn("text_ids", ByteString.EMPTY)).segment());
+        .isEqualTo(prepareEvents(replaceColumn("text_ids", ByteString.EMPTY)).events().toSegment());
   }
 
   @ParameterizedTest

@@ -12,9 +12,16 @@ import java.util.stream.IntStream;
  * {@code p} sends one event in every {@code stride(p)}, so that its event {@code sequence} is
  * number {@code sequence * stride(p) + p} overall. Without skew, every stride is the number of
  * producers.
+ *
+ * <p>With bursts, a producer's events are due in groups of {@code burstEventCount}, all at one time
+ * within the period that they would otherwise span.
  */
 public final class SendSchedule {
+  /** Multiples of the golden ratio spread the phases of the bursts evenly. */
+  private static final double PHASE_STRIDE = 0.6180339887498949;
+
   private final int producerCount;
+  private final int burstEventCount;
   private final double[] strides;
   private final double eventsPerNano;
   private final long warmUpNanos;
@@ -27,7 +34,7 @@ public final class SendSchedule {
   /** Creates a schedule whose warm-up reaches the measured rate. */
   public SendSchedule(
       double eventsPerSecond, int producerCount, Duration warmUp, Duration duration) {
-    this(eventsPerSecond, eventsPerSecond, producerCount, 0, warmUp, duration);
+    this(eventsPerSecond, eventsPerSecond, producerCount, 0, 1, warmUp, duration);
   }
 
   /** The rate of producer {@code p} is proportional to {@code (p + 1) ^ -producerSkew}. */
@@ -36,9 +43,11 @@ public final class SendSchedule {
       double warmUpEventsPerSecond,
       int producerCount,
       double producerSkew,
+      int burstEventCount,
       Duration warmUp,
       Duration duration) {
     this.producerCount = producerCount;
+    this.burstEventCount = burstEventCount;
     double[] weights =
         IntStream.rangeClosed(1, producerCount)
             .mapToDouble(rank -> StrictMath.pow(rank, -producerSkew))
@@ -73,7 +82,7 @@ public final class SendSchedule {
 
   /** Returns the time at which event {@code sequence} of {@code producer} is due. */
   public long getSendNanos(int producer, long sequence) {
-    double eventNumber = (double) sequence * strides[producer] + producer;
+    double eventNumber = computeEventNumber(producer, sequence);
     if (eventNumber >= warmUpEventCount) {
       return Math.round((eventNumber - warmUpEventCount) / eventsPerNano);
     }
@@ -87,7 +96,10 @@ public final class SendSchedule {
   /** Returns the number of events of {@code producer} that are due before {@code timeNanos}. */
   public long countEventsBefore(int producer, long timeNanos) {
     long low = 0;
-    long high = (long) ((warmUpEventCount + durationNanos * eventsPerNano) / strides[producer]) + 2;
+    long high =
+        (long) ((warmUpEventCount + durationNanos * eventsPerNano) / strides[producer])
+            + burstEventCount
+            + 1;
     long endNanos = Math.min(timeNanos, durationNanos);
     while (low < high) {
       long middle = (low + high) >>> 1;
@@ -112,5 +124,14 @@ public final class SendSchedule {
   /** Returns the number of events that are due after the warm-up. */
   public long countMeasuredEvents() {
     return countEventsBefore(durationNanos) - countEventsBefore(0);
+  }
+
+  private double computeEventNumber(int producer, long sequence) {
+    if (burstEventCount == 1) {
+      return (double) sequence * strides[producer] + producer;
+    }
+    double phase = producer * PHASE_STRIDE - Math.floor(producer * PHASE_STRIDE);
+    long firstSequence = sequence - sequence % burstEventCount;
+    return ((double) firstSequence + phase * burstEventCount) * strides[producer];
   }
 }
