@@ -158,7 +158,7 @@ public final class Columns {
     return byteCount;
   }
 
-  private static EventColumns sliceRows(
+  static EventColumns sliceRows(
       EventColumns events, int firstRow, int rowCount, int nameOffset, int textIdOffset) {
     int eventCount = countEvents(events);
     Function<ByteString, ByteString> sliceColumn =

@@ -71,6 +71,13 @@ public final class EventView {
         : Double.NaN;
   }
 
+  /** Like {@link Columns#sliceEvents}, in a time that does not depend on {@code firstRow}. */
+  public EventColumns sliceEvents(int firstRow, int rowCount) {
+    int textIdOffset = textIdLengths.hasRemaining() ? textIdOffsets.get()[firstRow] : 0;
+    return Columns.sliceRows(
+        events, firstRow, rowCount, streamOffsets.get()[firstRow], textIdOffset);
+  }
+
   private static String readText(ByteString bytes, int[] offsets, int row) {
     return bytes.substring(offsets[row], offsets[row + 1]).toStringUtf8();
   }

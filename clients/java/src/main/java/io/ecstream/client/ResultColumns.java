@@ -1,52 +1,57 @@
 package io.ecstream.client;
 
-import io.ecstream.protocol.Columns;
+import io.ecstream.client.receiving.ResultRun;
 import io.ecstream.protocol.EventView;
 import io.ecstream.protocol.v1.ResultBatch;
-import java.nio.ByteBuffer;
 import java.util.Iterator;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /** Consecutive results of one micro-batch. The numeric accessors allocate nothing. */
 public final class ResultColumns implements Iterable<Result> {
-  private final ResultBatch message;
+  private final ResultRun run;
   private final EventView events;
-  private final ByteBuffer predictions;
 
   public ResultColumns(ResultBatch message) {
-    this.message = message;
-    this.events = new EventView(message.getEvents());
-    this.predictions = Columns.viewColumn(message.getPredictions());
+    this(ResultRun.wrapMessage(message));
   }
 
-  /** Returns the underlying message, whose columns are little-endian arrays. */
+  ResultColumns(ResultRun run) {
+    this.run = run;
+    this.events = run.rows().events();
+  }
+
+  /**
+   * Returns the results as a message, whose columns are little-endian arrays. Under a filter, each
+   * call builds one, which takes longer than the other accessors.
+   */
   public ResultBatch getMessage() {
-    return message;
+    return run.toMessage();
   }
 
   public long getBatch() {
-    return message.getBatch();
+    return run.batch();
   }
 
   public long getModelVersion() {
-    return message.getModelVersion();
+    return run.modelVersion();
   }
 
   public long getFirstOffset() {
-    return message.getFirstOffset();
+    return run.firstOffset();
   }
 
   /** Returns the offset after the last result: the one to commit once these are consumed. */
   public long getNextOffset() {
-    return getFirstOffset() + getRowCount();
+    return run.getNextOffset();
   }
 
   public int getRowCount() {
-    return Columns.countEvents(message.getEvents());
+    return run.rowCount();
   }
 
   public String getStream(int row) {
-    return events.getStream(row);
+    return events.getStream(toSharedRow(row));
   }
 
   /**
@@ -55,30 +60,30 @@ public final class ResultColumns implements Iterable<Result> {
    * @throws io.ecstream.protocol.TextIdException if the id is text
    */
   public long getEventId(int row) {
-    return events.getEventId(row);
+    return events.getEventId(toSharedRow(row));
   }
 
   public boolean hasTextId(int row) {
-    return events.hasTextId(row);
+    return events.hasTextId(toSharedRow(row));
   }
 
   /** Returns the text id, or the integer id in decimal. */
   public String formatId(int row) {
-    return events.formatId(row);
+    return events.formatId(toSharedRow(row));
   }
 
   /** Returns the served prediction, or NaN if the event had none. */
   public double getServedPrediction(int row) {
-    return events.getServedPrediction(row);
+    return events.getServedPrediction(toSharedRow(row));
   }
 
   /** Returns the label, or NaN if the event had none. */
   public double getLabel(int row) {
-    return events.getLabel(row);
+    return events.getLabel(toSharedRow(row));
   }
 
   public double getPrediction(int row) {
-    return predictions.getDouble(row * Double.BYTES);
+    return run.rows().predictions().getDouble(toSharedRow(row) * Double.BYTES);
   }
 
   public Result getResult(int row) {
@@ -90,12 +95,16 @@ public final class ResultColumns implements Iterable<Result> {
         hasTextId(row) ? 0 : getEventId(row),
         getLabel(row),
         getPrediction(row),
-        events.findTextId(row),
+        events.findTextId(toSharedRow(row)),
         getServedPrediction(row));
   }
 
   @Override
   public Iterator<Result> iterator() {
     return IntStream.range(0, getRowCount()).mapToObj(this::getResult).iterator();
+  }
+
+  private int toSharedRow(int row) {
+    return run.firstRow() + Objects.checkIndex(row, run.rowCount());
   }
 }

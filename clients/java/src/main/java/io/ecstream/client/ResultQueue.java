@@ -1,9 +1,8 @@
 package io.ecstream.client;
 
-import io.ecstream.client.receiving.ResultReceiver;
+import io.ecstream.client.receiving.ResultRun;
 import io.ecstream.protocol.v1.HistoryToken;
 import io.ecstream.protocol.v1.OffsetRange;
-import io.ecstream.protocol.v1.ResultBatch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,10 +41,10 @@ final class ResultQueue {
   }
 
   /** Adds {@code runs}, which are the subscription's remaining results below {@code endOffset}. */
-  synchronized void addResults(List<ResultBatch> runs, long endOffset, HistoryToken token) {
-    for (ResultBatch run : runs) {
+  synchronized void addResults(List<ResultRun> runs, long endOffset, HistoryToken token) {
+    for (ResultRun run : runs) {
       batches.add(new ResultColumns(run));
-      byteCount += ResultReceiver.estimateHeapBytes(run);
+      byteCount += run.heapBytes();
     }
     nextOffset = endOffset;
     historyToken = token;

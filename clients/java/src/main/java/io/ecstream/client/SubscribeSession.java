@@ -2,10 +2,10 @@ package io.ecstream.client;
 
 import io.ecstream.client.receiving.Endpoint;
 import io.ecstream.client.receiving.ResultReceiver;
+import io.ecstream.client.receiving.ResultRun;
 import io.ecstream.client.receiving.StripePolicy;
 import io.ecstream.protocol.SkippedOffsets;
 import io.ecstream.protocol.v1.OffsetRange;
-import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.ResultsGrpc;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
@@ -174,7 +174,7 @@ final class SubscribeSession implements ResultReceiver.Transport, ResultReceiver
   }
 
   @Override
-  public void onResults(List<ResultBatch> runs, long nextOffset) {
+  public void onResults(List<ResultRun> runs, long nextOffset) {
     queue.addResults(runs, nextOffset, receiver.getHistoryToken());
   }
 

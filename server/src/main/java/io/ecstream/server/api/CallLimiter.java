@@ -5,9 +5,6 @@ import io.ecstream.protocol.HeartbeatHeader;
 import io.ecstream.protocol.v1.IngestGrpc;
 import io.ecstream.protocol.v1.OpenProducerRequest;
 import io.ecstream.protocol.v1.ResultsGrpc;
-import io.ecstream.protocol.v1.SubscribeRequest;
-import io.ecstream.protocol.v1.SubscribeResponse;
-import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
@@ -33,7 +30,6 @@ public final class CallLimiter implements ServerInterceptor {
   private static final int PERIODIC_HEARTBEAT_PERMITS = 8;
 
   private static final int MAX_CALL_COUNT = 2304;
-  private static final int SMALL_BUFFER_BYTES = 256 << 10;
   private static final String PRODUCE_METHOD = IngestGrpc.getProduceMethod().getFullMethodName();
   private static final String SUBSCRIBE_METHOD =
       ResultsGrpc.getSubscribeMethod().getFullMethodName();
@@ -43,12 +39,11 @@ public final class CallLimiter implements ServerInterceptor {
           "a source allows %d open producers, and each producer uses two sources; add sources, or close a producer. One of release 0.4.0 or earlier counts as %d, at every source"
               .formatted(MAX_PRODUCER_COUNT, PERIODIC_HEARTBEAT_PERMITS));
 
-  private final SubscriberBudget subscriberBudget;
+  private final int maxSubscribeCallCount;
   private final Map<String, Semaphore> permitsByMethod = new ConcurrentHashMap<>();
 
-  /** {@code budgetBytes} bounds the results that wait for subscribers who have stopped reading. */
-  public CallLimiter(int budgetBytes) {
-    subscriberBudget = new SubscriberBudget(budgetBytes);
+  public CallLimiter(int maxSubscribeCallCount) {
+    this.maxSubscribeCallCount = maxSubscribeCallCount;
   }
 
   @Override
@@ -70,23 +65,7 @@ public final class CallLimiter implements ServerInterceptor {
           new Metadata());
       return new ServerCall.Listener<>() {};
     }
-    SubscriberBudget.Share share = subscriberBudget.new Share();
-    ServerCall<RequestT, ResponseT> limitedCall =
-        new SimpleForwardingServerCall<>(call) {
-          private boolean hasSmallBuffer;
-
-          @Override
-          public void sendMessage(ResponseT message) {
-            if (message instanceof SubscribeResponse response && !hasSmallBuffer) {
-              hasSmallBuffer = share.recordResponse(response);
-              if (hasSmallBuffer) {
-                call.setOnReadyThreshold(SMALL_BUFFER_BYTES);
-              }
-            }
-            super.sendMessage(message);
-          }
-        };
-    return new SimpleForwardingServerCallListener<>(next.startCall(limitedCall, headers)) {
+    return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
       private boolean isRefused;
 
       @Override
@@ -95,11 +74,9 @@ public final class CallLimiter implements ServerInterceptor {
           return;
         }
         Status admission =
-            switch (message) {
-              case SubscribeRequest request -> share.acquireUnits(request);
-              case OpenProducerRequest request -> checkProducerLimit(request);
-              default -> Status.OK;
-            };
+            message instanceof OpenProducerRequest request
+                ? checkProducerLimit(request)
+                : Status.OK;
         isRefused = !admission.isOk();
         if (isRefused) {
           call.close(admission, new Metadata());
@@ -118,19 +95,14 @@ public final class CallLimiter implements ServerInterceptor {
       // gRPC calls exactly one of these two, once it has released the buffers of the call.
       @Override
       public void onCancel() {
-        releaseCall();
+        permits.release(permitCount);
         super.onCancel();
       }
 
       @Override
       public void onComplete() {
-        releaseCall();
-        super.onComplete();
-      }
-
-      private void releaseCall() {
-        share.releaseUnits();
         permits.release(permitCount);
+        super.onComplete();
       }
     };
   }
@@ -150,6 +122,6 @@ public final class CallLimiter implements ServerInterceptor {
     if (method.equals(PRODUCE_METHOD)) {
       return MAX_PRODUCE_CALL_COUNT;
     }
-    return method.equals(SUBSCRIBE_METHOD) ? subscriberBudget.getMaxCallCount() : MAX_CALL_COUNT;
+    return method.equals(SUBSCRIBE_METHOD) ? maxSubscribeCallCount : MAX_CALL_COUNT;
   }
 }

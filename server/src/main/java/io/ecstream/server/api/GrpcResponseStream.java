@@ -5,7 +5,7 @@ import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 
 /** Writes a streaming gRPC call from the role thread. */
-final class GrpcResponseStream<T> implements ResponseStream<T> {
+class GrpcResponseStream<T> implements ResponseStream<T> {
   private final ServerCallStreamObserver<T> observer;
   private volatile boolean isClosed;
 
@@ -15,12 +15,13 @@ final class GrpcResponseStream<T> implements ResponseStream<T> {
    */
   GrpcResponseStream(ServerCallStreamObserver<T> observer, int bufferBytes, Runnable readyHandler) {
     this.observer = observer;
-    observer.setOnCancelHandler(
+    Runnable endHandler =
         () -> {
           isClosed = true;
           readyHandler.run();
-        });
-    observer.setOnCloseHandler(readyHandler);
+        };
+    observer.setOnCancelHandler(endHandler);
+    observer.setOnCloseHandler(endHandler);
     observer.setOnReadyThreshold(bufferBytes);
     observer.setOnReadyHandler(readyHandler);
   }

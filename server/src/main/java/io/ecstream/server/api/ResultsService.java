@@ -24,10 +24,8 @@ import io.grpc.stub.StreamObserver;
 
 /** The gRPC service through which a sink serves subscribers. */
 public final class ResultsService extends ResultsGrpc.ResultsImplBase {
+  /** With the response that exceeds it, the four units of a {@link SubscriberBudget}. */
   private static final int RESPONSE_BUFFER_BYTES = 2 << 20;
-
-  /** The buffer, and the response that exceeds it. */
-  static final int MAX_BYTES_PER_SUBSCRIBER = 2 * RESPONSE_BUFFER_BYTES;
 
   private final Environment environment;
   private final SinkRequests requests;
@@ -48,12 +46,18 @@ public final class ResultsService extends ResultsGrpc.ResultsImplBase {
     if (!admitSubscription(request.getSubscription(), observer)) {
       return;
     }
+    SubscriberBudget budget = SubscriberLimiter.getBudget();
     // The empty task makes the role poll, which sends more results.
     GrpcResponseStream<SubscribeResponse> stream =
         new GrpcResponseStream<>(
             (ServerCallStreamObserver<SubscribeResponse>) observer,
             RESPONSE_BUFFER_BYTES,
-            () -> environment.execute(() -> {}));
+            () -> environment.execute(() -> {})) {
+          @Override
+          public int getMaxResponseBytes() {
+            return budget.getMaxResponseBytes();
+          }
+        };
     ClientConnection connection = ConnectionTracker.getConnection();
     environment.execute(() -> subscriberRequests.subscribe(request, connection, stream));
   }

@@ -17,7 +17,7 @@ final class LimitSets {
 
   private static final long MAX_PRODUCER_BYTES = 20 << 20;
   private static final int MAX_DELETED_PRODUCERS = 1_000_000;
-  private static final int MAX_SUBSCRIPTIONS = 1024;
+  private static final int MAX_SUBSCRIPTIONS = 4096;
   private static final long MAX_IMPORT_BYTES = 8 << 20;
   private static final int MAX_CHANGE_RECEIPTS = 1024;
   private static final int MAX_REFUSED_CHANGES = 65_536;

@@ -5,6 +5,7 @@ import static io.ecstream.server.metadata.SubscriptionErrors.createNotFoundStatu
 import static io.ecstream.server.metadata.SubscriptionErrors.createRepeatedCreationStatus;
 import static io.ecstream.server.metadata.SubscriptionErrors.createReplacedStatus;
 
+import com.google.common.collect.TreeMultiset;
 import io.ecstream.protocol.v1.CommitPositionRequest;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
 import io.ecstream.protocol.v1.DeleteSubscriptionRequest;
@@ -28,6 +29,10 @@ import java.util.stream.Stream;
 /** Subscription positions, and the range and size of the results that they retain. */
 public final class SubscriptionTable {
   private final Map<String, SubscriptionState> subscriptions = new TreeMap<>();
+
+  /** The position of each subscription that has not expired. */
+  private final TreeMultiset<Long> activePositions = TreeMultiset.create();
+
   private final ResultSpans spans;
   private final RecentTokens creationTokens;
   private final PermanentTokens permanentTokens;
@@ -159,9 +164,9 @@ public final class SubscriptionTable {
 
   /** Returns the first offset that some subscription has not consumed. */
   long findConsumedOffset() {
-    return streamActive()
-        .mapToLong(SubscriptionState::getPosition)
-        .reduce(getEndOffset(), Math::min);
+    return activePositions.isEmpty()
+        ? getEndOffset()
+        : Math.min(getEndOffset(), activePositions.elementSet().first());
   }
 
   /** Returns the charge of the consumed results that are retained from {@code startOffset} on. */
@@ -178,7 +183,7 @@ public final class SubscriptionTable {
   /** Consumed results stop counting against the backlog bound in units of {@code minSpanBytes}. */
   void addResults(int eventCount, long resultBytes, long minSpanBytes) {
     spans.addResults(eventCount, resultBytes, minSpanBytes);
-    if (streamActive().findAny().isEmpty()) {
+    if (activePositions.isEmpty()) {
       releaseConsumedResults();
     }
   }
@@ -235,7 +240,7 @@ public final class SubscriptionTable {
           "cannot create subscription '%s': the cluster records its limit of %d creation tokens without min_creation_count; set min_creation_count, or upgrade the client"
               .formatted(request.getName(), limits.getMaxPermanentTokens()));
     }
-    subscriptions.put(request.getName(), requested);
+    addSubscription(requested);
     return new Outcome.Answered(describeSubscription(requested).build());
   }
 
@@ -250,6 +255,7 @@ public final class SubscriptionTable {
       return new Outcome.Failed(createReplacedStatus(name));
     }
     subscriptions.remove(name);
+    removePosition(subscription);
     releaseConsumedResults();
     return new Outcome.Answered(describeSubscription(subscription).build());
   }
@@ -355,7 +361,9 @@ public final class SubscriptionTable {
   /** Recomputes retainedOffset only if {@code subscription} had the lowest position. */
   private void updatePosition(SubscriptionState subscription, Runnable update) {
     boolean wasLowest = subscription.getPosition() == getRetainedOffset();
+    removePosition(subscription);
     update.run();
+    addPosition(subscription);
     if (wasLowest) {
       releaseConsumedResults();
     }
@@ -427,7 +435,24 @@ public final class SubscriptionTable {
   private void restoreSubscription(Subscription stored, MetadataSnapshot snapshot) {
     SkipMarks marks =
         snapshot.getSkipMarksOrDefault(stored.getName(), SkipMarks.getDefaultInstance());
-    subscriptions.put(stored.getName(), new SubscriptionState(stored, marks));
+    addSubscription(new SubscriptionState(stored, marks));
+  }
+
+  private void addSubscription(SubscriptionState subscription) {
+    subscriptions.put(subscription.getName(), subscription);
+    addPosition(subscription);
+  }
+
+  private void addPosition(SubscriptionState subscription) {
+    if (!subscription.isExpired()) {
+      activePositions.add(subscription.getPosition());
+    }
+  }
+
+  private void removePosition(SubscriptionState subscription) {
+    if (!subscription.isExpired()) {
+      activePositions.remove(subscription.getPosition());
+    }
   }
 
   private void releaseConsumedResults() {

@@ -7,6 +7,7 @@ import io.ecstream.server.api.CallLimiter;
 import io.ecstream.server.api.ClusterIdInterceptor;
 import io.ecstream.server.api.ConnectionTracker;
 import io.ecstream.server.api.HeartbeatModeInterceptor;
+import io.ecstream.server.api.SubscriberLimiter;
 import io.ecstream.server.security.AuthorizationInterceptor;
 import io.ecstream.server.security.CurrentServerContext;
 import io.ecstream.server.security.NodeCertificates;
@@ -69,6 +70,7 @@ final class ApiServer {
     HostPort hostPort = HostPort.parse(address);
     ConnectionTracker connectionTracker = new ConnectionTracker();
     PartialMessageLimiter messageLimiter = new PartialMessageLimiter(PARTIAL_MESSAGE_BUDGET_BYTES);
+    SubscriberLimiter subscriberLimiter = new SubscriberLimiter(ApiLimits.BUDGET_BYTES);
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(new InetSocketAddress(hostPort.host(), hostPort.port()))
             .channelType(EventLoops.getServerChannelType())
@@ -85,7 +87,8 @@ final class ApiServer {
             .intercept(messageLimiter)
             .intercept(connectionTracker)
             .intercept(new HeartbeatModeInterceptor())
-            .intercept(new CallLimiter(ApiLimits.BUDGET_BYTES))
+            .intercept(subscriberLimiter)
+            .intercept(new CallLimiter(subscriberLimiter.getMaxCallCount()))
             .intercept(new ClusterIdInterceptor(clusterId))
             .flowControlWindow(ApiLimits.FLOW_CONTROL_WINDOW_BYTES)
             .maxInboundMessageSize(MAX_INBOUND_MESSAGE_BYTES)

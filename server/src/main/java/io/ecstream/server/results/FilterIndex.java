@@ -4,52 +4,48 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.config.SubscriptionRequests;
-import io.ecstream.protocol.StreamShards;
 import io.ecstream.protocol.v1.StreamFilter;
-import io.ecstream.server.metadata.SubscriptionFilter;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
- * Finds the filters that match a stream, with one lookup for its name and one per prefix length.
- * Immutable.
+ * Numbers the distinct filters, and finds those whose names or prefixes match a stream, with one
+ * lookup for its name and one per prefix length. Immutable.
  */
 final class FilterIndex {
   private static final int[] NO_MATCHES = {};
 
-  private final List<SubscriptionFilter> filters;
+  private final Map<StreamFilter, Integer> indexesByFilter = new HashMap<>();
   private final Map<ByteString, int[]> indexesByName = new HashMap<>();
   private final Map<ByteString, int[]> indexesByPrefix = new HashMap<>();
   private final int[] prefixLengths;
-  private final boolean hasShards;
 
-  FilterIndex(List<SubscriptionFilter> filters) {
-    this.filters = filters;
-    hasShards = filters.stream().anyMatch(filter -> filter.getShardCount() > 0);
-    for (int index = 0; index < filters.size(); index++) {
-      StreamFilter filter = filters.get(index).getMessage();
-      int[] indexes = {index};
-      if (SubscriptionRequests.countEntries(filter) == 0) {
-        indexesByPrefix.merge(ByteString.EMPTY, indexes, Ints::concat);
+  /** The filters without names and prefixes, which match every stream. */
+  private int[] unconditionalIndexes = NO_MATCHES;
+
+  FilterIndex(List<StreamFilter> filters) {
+    for (StreamFilter filter : filters) {
+      int index = indexesByFilter.size();
+      if (indexesByFilter.putIfAbsent(filter, index) == null) {
+        addEntries(filter, new int[] {index});
       }
-      filter
-          .getNamesList()
-          .forEach(
-              name -> indexesByName.merge(ByteString.copyFromUtf8(name), indexes, Ints::concat));
-      filter
-          .getPrefixesList()
-          .forEach(
-              prefix ->
-                  indexesByPrefix.merge(ByteString.copyFromUtf8(prefix), indexes, Ints::concat));
     }
     prefixLengths =
         indexesByPrefix.keySet().stream().mapToInt(ByteString::size).distinct().sorted().toArray();
   }
 
-  List<SubscriptionFilter> getFilters() {
-    return filters;
+  int getFilterCount() {
+    return indexesByFilter.size();
+  }
+
+  boolean containsFilter(StreamFilter filter) {
+    return indexesByFilter.containsKey(filter);
+  }
+
+  int getIndex(StreamFilter filter) {
+    return Objects.requireNonNull(indexesByFilter.get(filter));
   }
 
   /**
@@ -57,28 +53,37 @@ final class FilterIndex {
    * once for each of a filter's entries that matches. The caller must not modify them.
    */
   int[] findMatches(byte[] stream, int length) {
-    int[] matches =
-        indexesByName.getOrDefault(UnsafeByteOperations.unsafeWrap(stream, 0, length), NO_MATCHES);
-    for (int index = 0; index < prefixLengths.length && prefixLengths[index] <= length; index++) {
-      int[] indexes =
-          indexesByPrefix.get(UnsafeByteOperations.unsafeWrap(stream, 0, prefixLengths[index]));
-      if (indexes != null) {
-        matches = matches.length == 0 ? indexes : Ints.concat(matches, indexes);
-      }
+    int[] matches = unconditionalIndexes;
+    if (!indexesByName.isEmpty()) {
+      matches = joinIndexes(matches, findEntry(indexesByName, stream, length));
     }
-    return hasShards ? omitOtherShards(matches, StreamShards.hashStream(stream, length)) : matches;
+    for (int index = 0; index < prefixLengths.length && prefixLengths[index] <= length; index++) {
+      matches = joinIndexes(matches, findEntry(indexesByPrefix, stream, prefixLengths[index]));
+    }
+    return matches;
   }
 
-  private int[] omitOtherShards(int[] matches, int streamHash) {
-    int[] kept = new int[matches.length];
-    int keptCount = 0;
-    for (int index : matches) {
-      SubscriptionFilter filter = filters.get(index);
-      if (filter.getShardCount() == 0
-          || filter.containsShard(streamHash % filter.getShardCount())) {
-        kept[keptCount++] = index;
-      }
+  /** Returns the concatenation, which is one of the arguments if the other is empty. */
+  static int[] joinIndexes(int[] first, int[] second) {
+    if (first.length == 0 || second.length == 0) {
+      return first.length == 0 ? second : first;
     }
-    return Arrays.copyOf(kept, keptCount);
+    return Ints.concat(first, second);
+  }
+
+  private static int[] findEntry(Map<ByteString, int[]> entries, byte[] stream, int length) {
+    return entries.getOrDefault(UnsafeByteOperations.unsafeWrap(stream, 0, length), NO_MATCHES);
+  }
+
+  private void addEntries(StreamFilter filter, int[] indexes) {
+    if (SubscriptionRequests.countEntries(filter) == 0) {
+      unconditionalIndexes = Ints.concat(unconditionalIndexes, indexes);
+    }
+    for (String name : filter.getNamesList()) {
+      indexesByName.merge(ByteString.copyFromUtf8(name), indexes, Ints::concat);
+    }
+    for (String prefix : filter.getPrefixesList()) {
+      indexesByPrefix.merge(ByteString.copyFromUtf8(prefix), indexes, Ints::concat);
+    }
   }
 }

@@ -1,9 +1,11 @@
 package io.ecstream.server.results;
 
-import static io.ecstream.server.runtime.Timeouts.FILTERED_HEARTBEAT_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.CLIENT_HEARTBEAT_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.FILTER_POLL_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.SPARSE_HEARTBEAT_INTERVAL_NANOS;
 
 import io.ecstream.protocol.v1.FilteredResults;
+import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.metadata.SubscriptionFilter;
@@ -15,21 +17,25 @@ import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Sends each subscriber with a filter the matching results, and the offset that was scanned. */
+/**
+ * Sends each subscriber with a filter the matching results, and the offset that was scanned. A scan
+ * without a match gets a response only if the subscriber needs it to merge the sink pairs.
+ */
 final class FilteredFeeds {
-  private static final class Feed extends ScanCursor {
+  private final class Feed extends ScanCursor {
     final SubscriptionReader reader;
     final PairAnnouncer.Call pairs;
     final ResponseStream<SubscribeResponse> stream;
-    final Interval heartbeatInterval = Interval.ofNanos(FILTERED_HEARTBEAT_INTERVAL_NANOS);
+    final Interval heartbeatInterval;
     final ResponseSizeLimit sizeLimit = new ResponseSizeLimit();
 
     /** The next_offset of the last response. No result from here up to nextOffset matches. */
     long sentOffset;
 
-    long endOffset;
+    boolean wasHealthy;
 
     Feed(
+        SubscribeRequest request,
         SubscriptionReader reader,
         SubscriptionFilter filter,
         long firstOffset,
@@ -40,6 +46,11 @@ final class FilteredFeeds {
       this.reader = reader;
       this.stream = stream;
       sentOffset = firstOffset;
+      heartbeatInterval =
+          Interval.ofNanos(
+              request.getAcceptsSparseHeartbeats()
+                  ? SPARSE_HEARTBEAT_INTERVAL_NANOS
+                  : CLIENT_HEARTBEAT_INTERVAL_NANOS);
     }
 
     @Override
@@ -48,26 +59,32 @@ final class FilteredFeeds {
     }
 
     @Override
-    FilterScan.Query createQuery() {
-      return new FilterScan.Query(nextOffset, false, sizeLimit.getMaxBytes());
+    int getMaxSelectionBytes() {
+      return Math.min(sizeLimit.getMaxBytes(), stream.getMaxResponseBytes());
     }
 
     @Override
     void handleSelection(FilterScan.Selection selection, long nowNanos) {
-      heartbeatInterval.restart(nowNanos);
       if (selection.results().hasRows()) {
         sizeLimit.recordResponse();
+      } else if (!pairs.hasOtherResults(sentOffset)) {
+        return;
       }
-      sendResponse(
-          selection.results().toBuilder(),
-          SubscribeResponse.newBuilder().setIsHealthy(true).setEndOffset(endOffset));
+      sendResponse(selection.results(), true, nowNanos);
     }
 
-    void sendResponse(FilteredResults.Builder results, SubscribeResponse.Builder response) {
+    void sendResponse(FilteredResults results, boolean isHealthy, long nowNanos) {
+      heartbeatInterval.restart(nowNanos);
+      wasHealthy = isHealthy;
       stream.send(
           pairs.buildResponse(
-              response
-                  .setFiltered(results.setStartOffset(sentOffset).setFilterHash(filter.getHash()))
+              SubscribeResponse.newBuilder()
+                  .setFiltered(
+                      results.toBuilder()
+                          .setStartOffset(sentOffset)
+                          .setFilterHash(filter.getHash()))
+                  .setIsHealthy(isHealthy)
+                  .setEndOffset(endOffset)
                   .setCreationToken(reader.creationToken())
                   .setNextOffset(nextOffset)));
       sentOffset = nextOffset;
@@ -80,6 +97,12 @@ final class FilteredFeeds {
   private final List<Feed> feeds = new ArrayList<>();
   private final Interval pollInterval = Interval.ofNanos(FILTER_POLL_INTERVAL_NANOS);
 
+  /** The feeds from this index on are new, and are checked before their first scan. */
+  private int checkedCount;
+
+  private long checkDueNanos = Long.MIN_VALUE;
+  private long endOffset;
+
   FilteredFeeds(ScanScheduler scheduler, ResultStore store, FeedErrors errors) {
     this.scheduler = scheduler;
     this.store = store;
@@ -87,12 +110,13 @@ final class FilteredFeeds {
   }
 
   void addFeed(
+      SubscribeRequest request,
       SubscriptionReader reader,
       SubscriptionFilter filter,
       long firstOffset,
       PairAnnouncer.Call pairs,
       ResponseStream<SubscribeResponse> stream) {
-    feeds.add(new Feed(reader, filter, firstOffset, pairs, stream));
+    feeds.add(new Feed(request, reader, filter, firstOffset, pairs, stream));
   }
 
   /** A feed at a gap below {@code computedOffset} reports this sink as unhealthy. */
@@ -100,28 +124,37 @@ final class FilteredFeeds {
     if (feeds.isEmpty() || !pollInterval.tryRestart(nowNanos)) {
       return;
     }
-    feeds.removeIf(feed -> feed.stream.isClosed());
-    for (Feed feed : feeds) {
-      feed.endOffset = state.getOrder().getNextOffset();
-      if (!feed.isScanning) {
-        checkOffset(feed, state.getSubscriptions());
-      }
-      if (feed.heartbeatInterval.tryRestart(nowNanos) && feed.isReady()) {
-        boolean isAtGap =
-            !feed.isScanning
-                && feed.nextOffset < computedOffset
-                && !store.containsOffset(feed.nextOffset);
-        feed.sendResponse(
-            FilteredResults.newBuilder(),
-            SubscribeResponse.newBuilder().setIsHealthy(isHealthy && !isAtGap));
-      }
+    endOffset = state.getOrder().getNextOffset();
+    if (nowNanos >= checkDueNanos) {
+      feeds.removeIf(feed -> feed.stream.isClosed());
+      checkDueNanos = nowNanos + ScanScheduler.computeIntervalNanos(feeds.size());
+      checkedCount = 0;
+    }
+    for (; checkedCount < feeds.size(); checkedCount++) {
+      Feed feed = feeds.get(checkedCount);
+      checkOffset(feed, state.getSubscriptions());
+      boolean isAtGap =
+          !feed.isScanning
+              && feed.nextOffset < computedOffset
+              && !store.containsOffset(feed.nextOffset);
+      sendHeartbeatIfDue(feed, isHealthy && !isAtGap, nowNanos);
     }
     scheduler.startScans(feeds, nowNanos);
+  }
+
+  private static void sendHeartbeatIfDue(Feed feed, boolean isHealthy, long nowNanos) {
+    boolean hasChanged = isHealthy != feed.wasHealthy || feed.pairs.hasUnsentPairs();
+    if (feed.isReady() && (feed.heartbeatInterval.tryRestart(nowNanos) || hasChanged)) {
+      feed.sendResponse(FilteredResults.getDefaultInstance(), isHealthy, nowNanos);
+    }
   }
 
   /** Moves {@code feed} past skipped results, or closes it if it cannot continue. */
   private void checkOffset(Feed feed, SubscriptionTable subscriptions) {
     Status status = subscriptions.checkReadable(feed.reader, feed.nextOffset);
+    if (status.isOk() && feed.isScanning) {
+      return;
+    }
     if (status.isOk()) {
       feed.nextOffset = subscriptions.resolveOffset(feed.reader, feed.nextOffset);
       status = feed.pairs.checkMergeable(feed.nextOffset);

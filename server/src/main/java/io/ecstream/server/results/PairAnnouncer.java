@@ -26,7 +26,7 @@ final class PairAnnouncer {
 
     /** Returns the error for a client at {@code offset} that would miss results of other pairs. */
     Status checkMergeable(long offset) {
-      if (acceptsPairs || pairs.stream().noneMatch(pair -> hasOtherResults(pair, offset))) {
+      if (acceptsPairs || !hasOtherResults(offset)) {
         return Status.OK;
       }
       return Status.UNIMPLEMENTED.withDescription(
@@ -34,9 +34,18 @@ final class PairAnnouncer {
               .formatted(offset));
     }
 
+    /** Returns whether another pair may have results at or after {@code offset}. */
+    boolean hasOtherResults(long offset) {
+      return offset < otherEndOffset;
+    }
+
+    boolean hasUnsentPairs() {
+      return acceptsPairs && sentVersion != version;
+    }
+
     /** Completes {@code response}, with the pairs if this call has not had the current ones. */
     SubscribeResponse buildResponse(SubscribeResponse.Builder response) {
-      if (acceptsPairs && sentVersion != version) {
+      if (hasUnsentPairs()) {
         if (sentVersion == 0) {
           response.setStartOffset(firstOffset);
         }
@@ -52,6 +61,7 @@ final class PairAnnouncer {
   private List<SinkPair> pairs = List.of();
   private int ownNumber;
   private long version;
+  private long otherEndOffset;
   private boolean hasAllAddresses;
 
   PairAnnouncer(ClusterConfig config) {
@@ -75,6 +85,11 @@ final class PairAnnouncer {
       pairs =
           states.stream().filter(SinkPairState::hasFirstOffset).map(this::describePair).toList();
       version = table.getVersion();
+      otherEndOffset =
+          pairs.stream()
+              .filter(pair -> pair.getNumber() != ownNumber)
+              .mapToLong(pair -> pair.hasEndOffset() ? pair.getEndOffset() : Long.MAX_VALUE)
+              .reduce(0, Math::max);
       List<String> sinkIds = config.getNodeIds(NodeRole.SINK);
       hasAllAddresses =
           states.stream()
@@ -82,10 +97,6 @@ final class PairAnnouncer {
                   state -> !state.hasFirstOffset() || sinkIds.containsAll(state.getSinkIdsList()));
     }
     return hasAllAddresses;
-  }
-
-  private boolean hasOtherResults(SinkPair pair, long offset) {
-    return pair.getNumber() != ownNumber && (!pair.hasEndOffset() || pair.getEndOffset() > offset);
   }
 
   private SinkPair describePair(SinkPairState state) {

@@ -1,8 +1,8 @@
 package io.ecstream.server.results;
 
 import static io.ecstream.server.runtime.Timeouts.FILTER_POLL_INTERVAL_NANOS;
-import static io.ecstream.server.runtime.Timeouts.FILTER_SCAN_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.POSITION_ADVANCE_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.URGENT_ADVANCE_INTERVAL_NANOS;
 
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.SubscriptionFilter;
@@ -40,8 +40,8 @@ final class PositionAdvancer {
     }
 
     @Override
-    FilterScan.Query createQuery() {
-      return new FilterScan.Query(nextOffset, true);
+    int getMaxSelectionBytes() {
+      return 0;
     }
 
     @Override
@@ -61,7 +61,7 @@ final class PositionAdvancer {
   private final MetadataReplica replica;
   private final Interval pollInterval = Interval.ofNanos(FILTER_POLL_INTERVAL_NANOS);
   private final Interval advanceInterval = Interval.ofNanos(POSITION_ADVANCE_INTERVAL_NANOS);
-  private final Interval urgentInterval = Interval.ofNanos(FILTER_SCAN_INTERVAL_NANOS);
+  private final Interval urgentInterval = Interval.ofNanos(URGENT_ADVANCE_INTERVAL_NANOS);
 
   /** Above this backlog, the lowest positions also advance once per {@code urgentInterval}. */
   private final long urgentBacklogBytes;

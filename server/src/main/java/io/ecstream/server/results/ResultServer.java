@@ -53,7 +53,7 @@ public final class ResultServer {
     if (filter == null) {
       feeds.addFeed(request, reader, firstOffset, pairs, stream);
     } else {
-      filteredFeeds.addFeed(reader, filter, firstOffset, pairs, stream);
+      filteredFeeds.addFeed(request, reader, filter, firstOffset, pairs, stream);
     }
   }
 

@@ -9,9 +9,10 @@ abstract class ScanCursor {
   /** The owner may change this only while {@code isScanning} is false. */
   long nextOffset;
 
-  // Only the scheduler writes these two.
+  // Only the scheduler writes these three.
   boolean isScanning;
-  long dueNanos = Long.MIN_VALUE;
+  boolean isBehind = true;
+  long lastScanNanos = Long.MIN_VALUE;
 
   ScanCursor(SubscriptionFilter filter, long nextOffset) {
     this.filter = filter;
@@ -21,7 +22,8 @@ abstract class ScanCursor {
   /** Returns whether the owner can accept another selection. */
   abstract boolean isReady();
 
-  abstract FilterScan.Query createQuery();
+  /** Returns the {@link FilterScan.Query#maxBytes} of the next selection. */
+  abstract int getMaxSelectionBytes();
 
   /**
    * Called on the role thread, after {@code nextOffset} has moved to the end of {@code selection}.

@@ -1,105 +1,231 @@
 package io.ecstream.server.results;
 
 import static io.ecstream.server.runtime.Timeouts.FILTER_SCAN_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.FILTER_SCAN_INTERVAL_PER_CALL_NANOS;
 
 import io.ecstream.protocol.v1.ResultBatch;
-import io.ecstream.server.metadata.SubscriptionFilter;
+import io.ecstream.protocol.v1.StreamFilter;
 import io.ecstream.server.runtime.Environment;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Shares each read and {@link FilterScan} among all cursors whose offset it covers. They end at the
- * same offset, so the cursors that have caught up converge to one scan per micro-batch.
+ * Advances cursors with two kinds of {@link FilterScan}, which do not wait for each other.
+ *
+ * <ul>
+ *   <li>One <i>periodic</i> scan partitions the new results among all cursors that have caught up.
+ *   <li><i>Catch-up</i> scans serve the cursors that are behind, in turn, and each is shared by
+ *       those whose offset it covers.
+ * </ul>
+ *
+ * <p>A cursor is behind at its start, after it was not ready for a periodic scan, and after a scan
+ * had more matches than it could accept. It has caught up once nothing is left for it to read. So a
+ * slow cursor neither delays the periodic scan nor makes it longer.
  */
 final class ScanScheduler {
-  private static final int MAX_CONCURRENT_SCANS = 3;
+  private static final int MAX_CATCH_UP_SCANS = 2;
+  private static final int MAX_READ_BYTES = 2 << 20;
 
   private record ScanOutput(FilterIndex index, List<FilterScan.Selection> selections) {}
+
+  /** {@code isComplete} is false if results remain that the scan has not reached. */
+  private interface ScanCompletion {
+    void handleEnd(boolean isComplete);
+  }
 
   private final Environment environment;
   private final ResultStore store;
   private FilterIndex cachedIndex = new FilterIndex(List.of());
-  private int scanCount;
+  private long periodicDueNanos = Long.MIN_VALUE;
+  private boolean isPeriodicScanRunning;
+  private int catchUpScanCount;
 
   ScanScheduler(Environment environment, ResultStore store) {
     this.environment = environment;
     this.store = store;
   }
 
-  /**
-   * Starts scans for the cursors that have been due longest. {@code cursors} may be a live view.
-   */
+  /** Each cursor costs a response per periodic scan, so this bounds the rate of the responses. */
+  static long computeIntervalNanos(int cursorCount) {
+    return FILTER_SCAN_INTERVAL_NANOS + cursorCount * FILTER_SCAN_INTERVAL_PER_CALL_NANOS;
+  }
+
+  /** Starts the scans that are due. {@code cursors} may be a live view. */
   void startScans(Collection<? extends ScanCursor> cursors, long nowNanos) {
-    for (int slot = scanCount; slot < MAX_CONCURRENT_SCANS; slot++) {
-      ScanCursor first =
-          cursors.stream()
-              .filter(
-                  cursor ->
-                      cursor.dueNanos <= nowNanos
-                          && isIdle(cursor)
-                          && store.isOffsetReadable(cursor.nextOffset))
-              .min(
-                  Comparator.<ScanCursor>comparingLong(cursor -> cursor.dueNanos)
-                      .thenComparingLong(cursor -> cursor.nextOffset))
-              .orElse(null);
+    if (!isPeriodicScanRunning && nowNanos >= periodicDueNanos) {
+      startPeriodicScan(cursors, nowNanos);
+    }
+    for (int slot = catchUpScanCount; slot < MAX_CATCH_UP_SCANS; slot++) {
+      ScanCursor first = selectCatchUpCursor(cursors);
       if (first == null) {
         return;
       }
-      scanCount++;
-      first.isScanning = true;
-      store.readResults(
-          first.nextOffset,
-          store.findReadEndOffset(first.nextOffset),
-          batches -> {
-            first.isScanning = false;
-            scanBatches(
-                cursors.stream()
-                    .filter(cursor -> isIdle(cursor) && containsOffset(batches, cursor.nextOffset))
-                    .toList(),
-                batches,
-                nowNanos);
-          });
+      startCatchUpScan(cursors, first);
     }
   }
 
-  private void scanBatches(
-      List<? extends ScanCursor> cursors, List<ResultBatch> batches, long startNanos) {
-    if (cursors.isEmpty()) {
-      scanCount--;
+  private void startPeriodicScan(Collection<? extends ScanCursor> cursors, long nowNanos) {
+    long startOffset = Long.MAX_VALUE;
+    long testedOffset = -1;
+    for (ScanCursor cursor : cursors) {
+      // Nearly all have the same offset.
+      if (!cursor.isBehind
+          && cursor.nextOffset < startOffset
+          && cursor.nextOffset != testedOffset) {
+        testedOffset = cursor.nextOffset;
+        startOffset = store.isOffsetReadable(testedOffset) ? testedOffset : startOffset;
+      }
+    }
+    if (startOffset == Long.MAX_VALUE) {
       return;
     }
-    long endOffset = ResultStore.getEndOffset(batches.getLast());
-    boolean hasLaterResults = store.containsOffset(endOffset);
-    cursors.forEach(cursor -> cursor.isScanning = true);
-    List<SubscriptionFilter> filters = cursors.stream().map(cursor -> cursor.filter).toList();
-    List<FilterScan.Query> queries = cursors.stream().map(ScanCursor::createQuery).toList();
-    FilterIndex previousIndex = cachedIndex;
-    environment.compute(
-        () -> {
-          FilterIndex index =
-              previousIndex.getFilters().equals(filters) ? previousIndex : new FilterIndex(filters);
-          return new ScanOutput(index, new FilterScan(index, queries).scanBatches(batches));
-        },
-        output -> {
-          scanCount--;
-          cachedIndex = output.index();
-          long nowNanos = environment.getNanoTime();
-          for (int index = 0; index < cursors.size(); index++) {
-            ScanCursor cursor = cursors.get(index);
-            FilterScan.Selection selection = output.selections().get(index);
-            boolean isBehind = hasLaterResults || selection.endOffset() < endOffset;
-            cursor.dueNanos = startNanos + (isBehind ? 0 : FILTER_SCAN_INTERVAL_NANOS);
-            cursor.isScanning = false;
-            cursor.nextOffset = selection.endOffset();
-            cursor.handleSelection(selection, nowNanos);
-          }
+    isPeriodicScanRunning = true;
+    long dueNanos = nowNanos + computeIntervalNanos(cursors.size());
+    store.readResults(
+        startOffset,
+        store.findReadEndOffset(startOffset),
+        MAX_READ_BYTES,
+        batches -> {
+          List<ScanCursor> members = takePeriodicCursors(cursors, batches);
+          scanBatches(
+              cursors,
+              members,
+              batches,
+              isComplete -> {
+                isPeriodicScanRunning = false;
+                periodicDueNanos = isComplete ? dueNanos : nowNanos;
+              });
         });
   }
 
-  private static boolean isIdle(ScanCursor cursor) {
-    return !cursor.isScanning && cursor.isReady();
+  /**
+   * Returns the cursors for a periodic scan of {@code batches}. They are behind if others have
+   * results to read beyond {@code batches}, as after the repair of a gap.
+   */
+  private List<ScanCursor> takePeriodicCursors(
+      Collection<? extends ScanCursor> cursors, List<ResultBatch> batches) {
+    List<ScanCursor> members = new ArrayList<>();
+    boolean isOvertaken = false;
+    for (ScanCursor cursor : cursors) {
+      if (cursor.isBehind) {
+        continue;
+      }
+      if (!cursor.isReady()) {
+        cursor.isBehind = true;
+      } else if (containsOffset(batches, cursor.nextOffset)) {
+        members.add(cursor);
+      } else {
+        isOvertaken = isOvertaken || store.isOffsetReadable(cursor.nextOffset);
+      }
+    }
+    for (ScanCursor member : members) {
+      member.isBehind = isOvertaken;
+    }
+    return members;
+  }
+
+  /**
+   * Returns the cursor that has waited longest, and lets those without results to read catch up.
+   */
+  private @Nullable ScanCursor selectCatchUpCursor(Collection<? extends ScanCursor> cursors) {
+    ScanCursor first = null;
+    for (ScanCursor cursor : cursors) {
+      if (!isWaiting(cursor)) {
+        continue;
+      }
+      if (!store.isOffsetReadable(cursor.nextOffset)) {
+        cursor.isBehind = false;
+      } else if (first == null
+          || cursor.lastScanNanos < first.lastScanNanos
+          || (cursor.lastScanNanos == first.lastScanNanos
+              && cursor.nextOffset < first.nextOffset)) {
+        first = cursor;
+      }
+    }
+    return first;
+  }
+
+  private void startCatchUpScan(Collection<? extends ScanCursor> cursors, ScanCursor first) {
+    catchUpScanCount++;
+    first.isScanning = true;
+    store.readResults(
+        first.nextOffset,
+        store.findReadEndOffset(first.nextOffset),
+        MAX_READ_BYTES,
+        batches -> {
+          first.isScanning = false;
+          List<? extends ScanCursor> members =
+              cursors.stream()
+                  .filter(cursor -> isWaiting(cursor) && containsOffset(batches, cursor.nextOffset))
+                  .toList();
+          scanBatches(cursors, members, batches, _ -> catchUpScanCount--);
+        });
+  }
+
+  /**
+   * Scans for {@code members}. A new index has all {@code cursors}, so that later scans reuse it.
+   */
+  private void scanBatches(
+      Collection<? extends ScanCursor> cursors,
+      List<? extends ScanCursor> members,
+      List<ResultBatch> batches,
+      ScanCompletion completion) {
+    if (members.isEmpty()) {
+      completion.handleEnd(false);
+      return;
+    }
+    long endOffset = ResultStore.getEndOffset(batches.getLast());
+    boolean hasLaterResults = store.isOffsetReadable(endOffset);
+    List<FilterScan.Query> queries = new ArrayList<>(members.size());
+    for (ScanCursor member : members) {
+      member.isScanning = true;
+      queries.add(
+          new FilterScan.Query(member.filter, member.nextOffset, member.getMaxSelectionBytes()));
+    }
+    FilterIndex previousIndex = cachedIndex;
+    List<StreamFilter> newFilters =
+        members.stream()
+                .allMatch(member -> previousIndex.containsFilter(member.filter.getMessage()))
+            ? List.of()
+            : cursors.stream().map(cursor -> cursor.filter.getMessage()).toList();
+    environment.compute(
+        () -> {
+          FilterIndex index = newFilters.isEmpty() ? previousIndex : new FilterIndex(newFilters);
+          return new ScanOutput(index, new FilterScan(index, queries).scanBatches(batches));
+        },
+        output -> {
+          cachedIndex = newFilters.isEmpty() ? cachedIndex : output.index();
+          boolean isComplete =
+              !hasLaterResults
+                  && output.selections().stream()
+                      .allMatch(
+                          selection ->
+                              selection.isStoppedAtMatch() || selection.endOffset() == endOffset);
+          completion.handleEnd(isComplete);
+          deliverSelections(members, output.selections(), isComplete);
+        });
+  }
+
+  private void deliverSelections(
+      List<? extends ScanCursor> members,
+      List<FilterScan.Selection> selections,
+      boolean isComplete) {
+    long nowNanos = environment.getNanoTime();
+    for (int index = 0; index < members.size(); index++) {
+      ScanCursor cursor = members.get(index);
+      FilterScan.Selection selection = selections.get(index);
+      cursor.isScanning = false;
+      cursor.isBehind = selection.isStoppedAtMatch() || (cursor.isBehind && !isComplete);
+      cursor.lastScanNanos = nowNanos;
+      cursor.nextOffset = selection.endOffset();
+      cursor.handleSelection(selection, nowNanos);
+    }
+  }
+
+  private static boolean isWaiting(ScanCursor cursor) {
+    return cursor.isBehind && !cursor.isScanning && cursor.isReady();
   }
 
   private static boolean containsOffset(List<ResultBatch> batches, long offset) {

@@ -10,6 +10,11 @@ public interface ResponseStream<T> {
   /** Returns whether either side has ended the call. Sending is then a no-op. */
   boolean isClosed();
 
+  /** Returns the size at which the next response should end, if it can end anywhere. */
+  default int getMaxResponseBytes() {
+    return Integer.MAX_VALUE;
+  }
+
   void send(T response);
 
   /** Ends the call with {@code status}, which may be OK. */

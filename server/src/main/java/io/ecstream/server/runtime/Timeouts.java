@@ -40,18 +40,24 @@ public final class Timeouts {
   public static final long CLIENT_HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
   /**
-   * A filtered subscriber that has caught up gets at most one response with results per interval.
+   * A filtered subscriber that has caught up gets at most one response with results per interval,
+   * which is this plus FILTER_SCAN_INTERVAL_PER_CALL_NANOS for each filtered call of the sink.
    */
-  public static final long FILTER_SCAN_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+  public static final long FILTER_SCAN_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
 
-  /** Exceeds FILTER_SCAN_INTERVAL_NANOS, so that no heartbeat is sent between consecutive scans. */
-  public static final long FILTERED_HEARTBEAT_INTERVAL_NANOS = FILTER_SCAN_INTERVAL_NANOS * 3 / 2;
+  public static final long FILTER_SCAN_INTERVAL_PER_CALL_NANOS = 30_000;
+
+  /** For a filtered subscriber that accepts sparse heartbeats. */
+  public static final long SPARSE_HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
 
   /** Limits how often the role thread iterates over all filtered subscriptions. */
   public static final long FILTER_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
 
   /** How often a sink advances the positions that are followed by results of other streams. */
   public static final long POSITION_ADVANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+
+  /** How often it advances the lowest ones while the backlog is large. */
+  public static final long URGENT_ADVANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
   // Metadata
 

@@ -20,6 +20,11 @@ record HistoryTokenStream(MetadataReplica replica, ResponseStream<SubscribeRespo
   }
 
   @Override
+  public int getMaxResponseBytes() {
+    return stream.getMaxResponseBytes();
+  }
+
+  @Override
   public void send(SubscribeResponse response) {
     OptionalLong token =
         response.getIsNotice()

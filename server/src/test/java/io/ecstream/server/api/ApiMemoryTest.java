@@ -10,9 +10,6 @@ import io.ecstream.config.NodeConfig;
 import io.ecstream.protocol.v1.IngestGrpc;
 import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.protocol.v1.ProduceResponse;
-import io.ecstream.protocol.v1.ResultsGrpc;
-import io.ecstream.protocol.v1.SubscribeRequest;
-import io.ecstream.protocol.v1.SubscribeResponse;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.NodeExecutors;
 import io.ecstream.server.runtime.ProcessEnvironment;
@@ -34,8 +31,6 @@ import io.grpc.Server;
 import io.grpc.Status;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.NettyServerBuilder;
-import io.grpc.stub.ServerCallStreamObserver;
-import io.grpc.stub.StreamObserver;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -46,13 +41,10 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Many calls on a real gRPC server, whose role thread runs only when the test says so. */
 class ApiMemoryTest {
@@ -117,79 +109,6 @@ class ApiMemoryTest {
   }
 
   @Test
-  void refusesSubscribersBeyondTheBudgetUntilOneLeaves() throws IOException {
-    AtomicInteger acceptedCount = new AtomicInteger();
-    AtomicInteger cancelledCount = new AtomicInteger();
-    ManagedChannel channel =
-        startServer(
-            new ResultsGrpc.ResultsImplBase() {
-              @Override
-              public void subscribe(
-                  SubscribeRequest request, StreamObserver<SubscribeResponse> observer) {
-                ((ServerCallStreamObserver<?>) observer)
-                    .setOnCancelHandler(cancelledCount::incrementAndGet);
-                acceptedCount.incrementAndGet();
-              }
-            });
-
-    // gRPC does not order different calls, so each step waits until the server has seen the last.
-    ClientCall<?, ?> first = startSubscriber(channel);
-    waitUntil("the first call is accepted", () -> acceptedCount.get() == 1);
-    startSubscriber(channel);
-    waitUntil("the second call is accepted", () -> acceptedCount.get() == 2);
-    startSubscriber(channel);
-    waitUntil("the third call is refused", () -> !closeCodes.isEmpty());
-    assertThat(closeCodes).containsExactly(Status.Code.RESOURCE_EXHAUSTED);
-
-    first.cancel("the subscriber leaves", null);
-    waitUntil("the server has seen the cancellation", () -> cancelledCount.get() == 1);
-    startSubscriber(channel);
-    waitUntil("the fourth call is accepted", () -> acceptedCount.get() == 3);
-  }
-
-  @Test
-  void admitsContinuingSubscribersBeyondTheBudgetUpToTheLimitOfCalls() throws IOException {
-    ManagedChannel channel = startRespondingServer();
-    SubscribeRequest continuation =
-        SubscribeRequest.newBuilder().setExpectedCreationToken(1).build();
-    startSubscriber(channel, SubscribeRequest.newBuilder().setStripeCount(4).build());
-    waitUntil("the stripe is accepted", () -> responses.size() == 1);
-
-    // The budget has 8 units, so the limit is 9 calls.
-    for (int index = 0; index < 9; index++) {
-      int outcomeCount = responses.size() + closeCodes.size() + 1;
-      startSubscriber(channel, continuation);
-      waitUntil(
-          "the call has an outcome", () -> responses.size() + closeCodes.size() == outcomeCount);
-    }
-
-    assertThat(responses).hasSize(9);
-    assertThat(closeCodes).containsExactly(Status.Code.RESOURCE_EXHAUSTED);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 4})
-  void countsEachStripeAsAQuarterOfASubscriber(int stripeCallCount) throws IOException {
-    ManagedChannel channel = startRespondingServer();
-    startSubscriber(channel);
-    waitUntil("the first call is accepted", () -> responses.size() == 1);
-
-    for (int index = 0; index < stripeCallCount; index++) {
-      int outcomeCount = responses.size() + 1;
-      startSubscriber(
-          channel, SubscribeRequest.newBuilder().setStripeCount(4).setStripeIndex(index).build());
-      waitUntil(
-          "the call has an outcome", () -> responses.size() + closeCodes.size() == outcomeCount);
-      assertThat(closeCodes).isEmpty();
-    }
-    startSubscriber(channel);
-
-    waitUntil("a further subscriber is refused", () -> !closeCodes.isEmpty());
-    assertThat(closeCodes).containsExactly(Status.Code.RESOURCE_EXHAUSTED);
-    assertThat(responses).hasSize(1 + stripeCallCount);
-  }
-
-  @Test
   void answersBundledRequestsInOrderWithOneMessage() throws IOException {
     Semaphore budget = new Semaphore(BUDGET_BYTES);
 
@@ -245,17 +164,6 @@ class ApiMemoryTest {
     return call;
   }
 
-  private ClientCall<?, ?> startSubscriber(ManagedChannel channel) {
-    return startSubscriber(channel, SubscribeRequest.getDefaultInstance());
-  }
-
-  private ClientCall<?, ?> startSubscriber(ManagedChannel channel, SubscribeRequest request) {
-    ClientCall<SubscribeRequest, ?> call = startCall(channel, ResultsGrpc.getSubscribeMethod());
-    call.sendMessage(request);
-    call.halfClose();
-    return call;
-  }
-
   private <Q, R> ClientCall<Q, R> startCall(ManagedChannel channel, MethodDescriptor<Q, R> method) {
     ClientCall<Q, R> call = channel.newCall(method, CallOptions.DEFAULT.withDeadlineAfter(TIMEOUT));
     call.start(
@@ -275,22 +183,11 @@ class ApiMemoryTest {
     return call;
   }
 
-  private ManagedChannel startRespondingServer() throws IOException {
-    return startServer(
-        new ResultsGrpc.ResultsImplBase() {
-          @Override
-          public void subscribe(
-              SubscribeRequest request, StreamObserver<SubscribeResponse> observer) {
-            observer.onNext(SubscribeResponse.getDefaultInstance());
-          }
-        });
-  }
-
   private ManagedChannel startServer(BindableService service) throws IOException {
     Server server =
         NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
             .directExecutor()
-            .intercept(new CallLimiter(BUDGET_BYTES))
+            .intercept(new CallLimiter(/* maxSubscribeCallCount= */ 0))
             .addService(service)
             .build()
             .start();

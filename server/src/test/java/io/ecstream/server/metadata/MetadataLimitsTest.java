@@ -136,9 +136,9 @@ class MetadataLimitsTest {
 
   @Test
   void refusesNewSubscriptionsAtTheirLimit() {
-    IntStream.range(0, 1024).forEach(index -> createSubscription("name-" + index));
+    IntStream.range(0, 4096).forEach(index -> createSubscription("name-" + index));
 
-    assertFailure(createSubscription("new"), OUT_OF_RANGE, "1024", "subscription delete");
+    assertFailure(createSubscription("new"), OUT_OF_RANGE, "4096", "subscription delete");
     assertThat(createSubscription("name-0")).isInstanceOf(Outcome.Answered.class);
     driver.applyCommand(
         Command.newBuilder()

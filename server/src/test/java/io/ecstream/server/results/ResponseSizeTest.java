@@ -36,14 +36,8 @@ class ResponseSizeTest {
 
   @Test
   void splitsTheMatchesOfAMicroBatch() {
-    FilterIndex index =
-        new FilterIndex(
-            List.of(new SubscriptionFilter(StreamFilter.newBuilder().addPrefixes("s").build())));
     for (long offset = 0; offset < RESULT_COUNT; ) {
-      FilterScan.Selection selection =
-          new FilterScan(index, List.of(new FilterScan.Query(offset, false)))
-              .scanBatches(batches)
-              .getFirst();
+      FilterScan.Selection selection = scanBatches(1, offset).getFirst();
 
       assertThat(selection.results().getSerializedSize()).isLessThan(GRPC_LIMIT_BYTES);
       assertRows(selection.results().getRows(), offset, selection.endOffset());
@@ -54,14 +48,8 @@ class ResponseSizeTest {
   @Test
   void boundsTheMatchesOfAllSubscribersTogether() {
     int subscriberCount = 30;
-    SubscriptionFilter filter =
-        new SubscriptionFilter(StreamFilter.newBuilder().addPrefixes("s").build());
-    FilterIndex index = new FilterIndex(Collections.nCopies(subscriberCount, filter));
     for (long offset = 0; offset < RESULT_COUNT; ) {
-      List<FilterScan.Selection> selections =
-          new FilterScan(
-                  index, Collections.nCopies(subscriberCount, new FilterScan.Query(offset, false)))
-              .scanBatches(batches);
+      List<FilterScan.Selection> selections = scanBatches(subscriberCount, offset);
 
       long endOffset = selections.getFirst().endOffset();
       long totalBytes = 0;
@@ -72,6 +60,14 @@ class ResponseSizeTest {
       assertThat(totalBytes).isLessThan(5 << 20);
       offset = endOffset;
     }
+  }
+
+  private List<FilterScan.Selection> scanBatches(int queryCount, long offset) {
+    StreamFilter filter = StreamFilter.newBuilder().addPrefixes("s").build();
+    FilterScan.Query query =
+        new FilterScan.Query(new SubscriptionFilter(filter), offset, ResultStore.MAX_READ_BYTES);
+    return new FilterScan(new FilterIndex(List.of(filter)), Collections.nCopies(queryCount, query))
+        .scanBatches(batches);
   }
 
   private static void assertRows(ResultBatch rows, long startOffset, long endOffset) {

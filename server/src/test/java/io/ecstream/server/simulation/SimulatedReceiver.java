@@ -2,6 +2,7 @@ package io.ecstream.server.simulation;
 
 import io.ecstream.client.receiving.Endpoint;
 import io.ecstream.client.receiving.ResultReceiver;
+import io.ecstream.client.receiving.ResultRun;
 import io.ecstream.client.receiving.StripePolicy;
 import io.ecstream.config.NodeRole;
 import io.ecstream.protocol.SkippedOffsets;
@@ -121,8 +122,8 @@ final class SimulatedReceiver implements ResultReceiver.Transport, ResultReceive
   }
 
   @Override
-  public void onResults(List<ResultBatch> runs, long nextOffset) {
-    reader.onResults(runs, nextOffset);
+  public void onResults(List<ResultRun> runs, long nextOffset) {
+    reader.onResults(runs.stream().map(ResultRun::toMessage).toList(), nextOffset);
   }
 
   @Override

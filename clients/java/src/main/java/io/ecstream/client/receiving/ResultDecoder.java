@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.EventPacker;
 import io.ecstream.protocol.StreamIndexDecoder;
-import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.FilteredResults;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.SubscribeResponse;
@@ -39,44 +38,53 @@ final class ResultDecoder {
    * Returns the results from {@code firstOffset} on. Each response of a call must pass through
    * this, since it may extend the dictionary of {@code streamDecoder}.
    */
-  static List<ResultBatch> decodeResults(
+  static List<ResultRun> decodeResults(
       SubscribeResponse response, long firstOffset, StreamIndexDecoder streamDecoder) {
-    List<ResultBatch> runs = new ArrayList<>();
-    for (ResultBatch received :
-        response.hasFiltered() ? splitRuns(response.getFiltered()) : response.getBatchesList()) {
-      ResultBatch run = streamDecoder.decodeBatch(received);
-      if (run.getFirstOffset() + Columns.countResults(run) > firstOffset) {
-        runs.add(EventPacker.unpackResults(Columns.sliceResults(run, firstOffset)));
+    if (response.hasFiltered()) {
+      return splitRuns(response.getFiltered(), firstOffset);
+    }
+    List<ResultRun> runs = new ArrayList<>();
+    for (ResultBatch received : response.getBatchesList()) {
+      ResultBatch batch = streamDecoder.decodeBatch(received);
+      if (batch.getFirstOffset() + Columns.countResults(batch) > firstOffset) {
+        runs.add(
+            ResultRun.wrapMessage(
+                EventPacker.unpackResults(Columns.sliceResults(batch, firstOffset))));
       }
     }
     return runs;
   }
 
-  private static List<ResultBatch> splitRuns(FilteredResults results) {
+  private static List<ResultRun> splitRuns(FilteredResults results, long firstOffset) {
     if (!results.hasRows()) {
       return List.of();
     }
-    ResultBatch rows = results.getRows();
-    int rowCount = Columns.countResults(rows);
+    int rowCount = Columns.countResults(results.getRows());
     LongBuffer offsets = unpackIntegers(results.getOffsets(), rowCount);
+    int row = 0;
+    while (row < rowCount && offsets.get(row) < firstOffset) {
+      row++;
+    }
+    if (row == rowCount) {
+      return List.of();
+    }
+    ResultRun.Rows rows = new ResultRun.Rows(results.getRows());
     LongBuffer batches = unpackIntegers(results.getBatches(), rowCount);
     LongBuffer modelVersions = unpackIntegers(results.getModelVersions(), rowCount);
-    List<ResultBatch> runs = new ArrayList<>();
-    int row = 0;
-    for (EventColumns events :
-        Columns.splitEvents(
-            rows.getEvents(), firstRow -> countRunRows(offsets, batches, firstRow))) {
-      int endRow = row + Columns.countEvents(events);
+    List<ResultRun> runs = new ArrayList<>(rowCount - row);
+    while (row < rowCount) {
+      int runRowCount = countRunRows(offsets, batches, row);
+      int sharedBytes = row + runRowCount == rowCount ? rows.estimateHeapBytes() : 0;
       runs.add(
-          ResultBatch.newBuilder()
-              .setFirstOffset(offsets.get(row))
-              .setBatch(batches.get(row))
-              .setModelVersion(modelVersions.get(row))
-              .setEvents(events)
-              .setPredictions(
-                  rows.getPredictions().substring(row * Double.BYTES, endRow * Double.BYTES))
-              .build());
-      row = endRow;
+          new ResultRun(
+              rows,
+              row,
+              runRowCount,
+              offsets.get(row),
+              batches.get(row),
+              modelVersions.get(row),
+              ResultRun.RUN_OVERHEAD_BYTES + sharedBytes));
+      row += runRowCount;
     }
     return runs;
   }

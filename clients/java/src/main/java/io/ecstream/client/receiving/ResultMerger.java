@@ -1,7 +1,5 @@
 package io.ecstream.client.receiving;
 
-import io.ecstream.protocol.Columns;
-import io.ecstream.protocol.v1.ResultBatch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,16 +12,16 @@ final class ResultMerger {
   static final class Input {
     private static final long MAX_BYTES = 8L << 20;
 
-    private final Queue<ResultBatch> runs = new ArrayDeque<>();
+    private final Queue<ResultRun> runs = new ArrayDeque<>();
     private long byteCount;
 
     /** The input gets no further result below this offset. */
     private long markOffset;
 
-    void addResults(List<ResultBatch> newRuns) {
-      for (ResultBatch run : newRuns) {
+    void addResults(List<ResultRun> newRuns) {
+      for (ResultRun run : newRuns) {
         runs.add(run);
-        byteCount += ResultReceiver.estimateHeapBytes(run);
+        byteCount += run.heapBytes();
       }
     }
 
@@ -37,11 +35,11 @@ final class ResultMerger {
     }
 
     private long getHeadOffset() {
-      return runs.isEmpty() ? Long.MAX_VALUE : runs.element().getFirstOffset();
+      return runs.isEmpty() ? Long.MAX_VALUE : runs.element().firstOffset();
     }
 
-    private ResultBatch takeRun() {
-      byteCount -= ResultReceiver.estimateHeapBytes(runs.element());
+    private ResultRun takeRun() {
+      byteCount -= runs.element().heapBytes();
       return runs.remove();
     }
   }
@@ -69,15 +67,15 @@ final class ResultMerger {
    * firstOffset}, and with {@code isFiltered}, those below every input's mark. Returns the offset
    * that the merge has reached.
    */
-  long takeResults(long firstOffset, boolean isFiltered, List<ResultBatch> runs) {
+  long takeResults(long firstOffset, boolean isFiltered, List<ResultRun> runs) {
     long skippableOffset = isFiltered ? findMarkOffset() : 0;
     long nextOffset = firstOffset;
     for (Input input = findEarliestInput();
         input != null && input.getHeadOffset() <= Math.max(nextOffset, skippableOffset);
         input = findEarliestInput()) {
-      ResultBatch run = input.takeRun();
+      ResultRun run = input.takeRun();
       runs.add(run);
-      nextOffset = run.getFirstOffset() + Columns.countResults(run);
+      nextOffset = run.getNextOffset();
     }
     return Math.max(nextOffset, skippableOffset);
   }

@@ -3,7 +3,6 @@ package io.ecstream.client.receiving;
 import io.ecstream.protocol.SkippedOffsets;
 import io.ecstream.protocol.v1.HistoryToken;
 import io.ecstream.protocol.v1.OffsetRange;
-import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.SinkPair;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
@@ -48,8 +47,8 @@ public final class ResultReceiver {
     /** Called once, before any results, with the first offset and the creation token. */
     void onAccepted(SubscribeRequest request, boolean isFiltered);
 
-    /** {@code runs} are unpacked, and are the subscription's results up to {@code nextOffset}. */
-    void onResults(List<ResultBatch> runs, long nextOffset);
+    /** {@code runs} are the subscription's results up to {@code nextOffset}. */
+    void onResults(List<ResultRun> runs, long nextOffset);
 
     /** Reports why a sink is not used now. With {@code isFailover}, it was delivering. */
     void onProblem(String address, Status status, boolean isFailover);
@@ -60,9 +59,6 @@ public final class ResultReceiver {
      */
     void onStopped(String address, Status status);
   }
-
-  /** The heap size of a run without its rows. */
-  private static final int RUN_OVERHEAD_BYTES = 768;
 
   /**
    * The readers restart when one has been paused this long while another is unavailable. Its pair
@@ -115,15 +111,12 @@ public final class ResultReceiver {
             .setAcceptsTextIds(true)
             .setAcceptsFilteredResults(true)
             .setAcceptsSinkPairs(true)
-            .setAcceptsIndexedStreams(true);
+            .setAcceptsIndexedStreams(true)
+            .setAcceptsSparseHeartbeats(true);
     this.transport = transport;
     this.listener = listener;
     directory = new SinkDirectory(addresses);
     restartReaders();
-  }
-
-  public static int estimateHeapBytes(ResultBatch run) {
-    return run.getSerializedSize() + RUN_OVERHEAD_BYTES;
   }
 
   public void poll(long nowMillis) {
@@ -357,7 +350,7 @@ public final class ResultReceiver {
   }
 
   private void mergeResults(long nowMillis) {
-    List<ResultBatch> runs = new ArrayList<>();
+    List<ResultRun> runs = new ArrayList<>();
     long startOffset = request.getFirstOffset();
     // A skip past the end of a retired pair raises its mark, so the merge may continue.
     while (true) {

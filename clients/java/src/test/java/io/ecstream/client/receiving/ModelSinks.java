@@ -2,7 +2,6 @@ package io.ecstream.client.receiving;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.protocol.v1.EventColumns;
-import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
 import io.grpc.Status;
@@ -95,7 +94,7 @@ final class ModelSinks implements ResultReceiver.Transport, ResultReceiver.Liste
   public void onAccepted(SubscribeRequest request, boolean isFiltered) {}
 
   @Override
-  public void onResults(List<ResultBatch> runs, long nextOffset) {
+  public void onResults(List<ResultRun> runs, long nextOffset) {
     this.nextOffset = nextOffset;
     deliveryMillis = nowMillis;
   }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.protocol.v1.EventColumns;
-import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.SinkPair;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
@@ -122,9 +121,9 @@ class PairMergeTest implements ResultReceiver.Transport, ResultReceiver.Listener
   public void onAccepted(SubscribeRequest request, boolean isFiltered) {}
 
   @Override
-  public void onResults(List<ResultBatch> runs, long endOffset) {
-    for (ResultBatch run : runs) {
-      assertThat(run.getFirstOffset()).isEqualTo(nextOffset);
+  public void onResults(List<ResultRun> runs, long endOffset) {
+    for (ResultRun run : runs) {
+      assertThat(run.firstOffset()).isEqualTo(nextOffset);
       nextOffset += BATCH_RESULT_COUNT;
     }
     assertThat(endOffset).isEqualTo(nextOffset);

@@ -205,10 +205,10 @@ class SubscriberTracesTest {
     public void onAccepted(SubscribeRequest request, boolean isFiltered) {}
 
     @Override
-    public void onResults(List<ResultBatch> runs, long nextOffset) {
+    public void onResults(List<ResultRun> runs, long nextOffset) {
       List<Long> offsets = new ArrayList<>();
-      for (ResultBatch run : runs) {
-        for (Result result : new ResultColumns(run)) {
+      for (ResultRun run : runs) {
+        for (Result result : new ResultColumns(run.toMessage())) {
           long offset = result.offset();
           assertThat(result)
               .isEqualTo(

@@ -1,0 +1,217 @@
+package io.ecstream.server.api;
+
+import static io.ecstream.server.transport.SocketFixtures.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.protocol.ClientLimits;
+import io.ecstream.protocol.v1.FilteredResults;
+import io.ecstream.protocol.v1.ResultsGrpc;
+import io.ecstream.protocol.v1.SubscribeRequest;
+import io.ecstream.protocol.v1.SubscribeResponse;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.Server;
+import io.grpc.Status;
+import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Subscribe calls on a real gRPC server, which sends one response to each at its start. */
+class SubscriberLimiterTest {
+  /** 8 units, and a pool of 2.75 MiB. */
+  private static final int BUDGET_BYTES = 11 << 20;
+
+  private static final int WINDOW_BYTES = 64 << 10;
+  private static final SubscribeRequest UNFILTERED = SubscribeRequest.getDefaultInstance();
+  private static final SubscribeRequest FILTERED =
+      SubscribeRequest.newBuilder().setAcceptsFilteredResults(true).build();
+
+  private record OpenCall(GrpcResponseStream<SubscribeResponse> stream, SubscriberBudget budget) {}
+
+  private final List<OpenCall> serverCalls = new CopyOnWriteArrayList<>();
+  private final AtomicInteger responseCount = new AtomicInteger();
+  private final Queue<Status> closeStatuses = new ConcurrentLinkedQueue<>();
+  private final Server server;
+  private final ManagedChannel channel;
+
+  SubscriberLimiterTest() throws IOException {
+    SubscriberLimiter limiter = new SubscriberLimiter(BUDGET_BYTES);
+    server =
+        NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+            .directExecutor()
+            .intercept(limiter)
+            .intercept(new CallLimiter(limiter.getMaxCallCount()))
+            .addService(new RespondingService())
+            .build()
+            .start();
+    channel =
+        NettyChannelBuilder.forAddress(server.getListenSockets().getFirst())
+            .usePlaintext()
+            .directExecutor()
+            .flowControlWindow(WINDOW_BYTES)
+            .build();
+  }
+
+  @AfterEach
+  void stopServer() {
+    channel.shutdownNow();
+    server.shutdownNow();
+  }
+
+  @Test
+  void refusesUnfilteredSubscribersBeyondTheBudgetUntilOneLeaves() {
+    ClientCall<?, ?> first = startCalls(UNFILTERED, 1);
+    startCalls(UNFILTERED, 2);
+    assertRefusal("2 subscribers without a filter");
+
+    first.cancel("the subscriber leaves", null);
+    waitUntil("the server has ended the call", () -> serverCalls.getFirst().stream().isClosed());
+    startCalls(UNFILTERED, 1);
+    assertThat(responseCount).hasValue(3);
+  }
+
+  @Test
+  void admitsContinuingUnfilteredSubscribersBeyondTheBudgetUpToTheLimitOfCalls() {
+    startCalls(UNFILTERED.toBuilder().setStripeCount(4).build(), 1);
+
+    startCalls(UNFILTERED.toBuilder().setExpectedCreationToken(1).build(), 9);
+
+    assertThat(responseCount).hasValue(9);
+    assertRetryableRefusal();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void countsEachStripeAsAQuarterOfASubscriber(int stripeCallCount) {
+    startCalls(UNFILTERED, 1);
+    startCalls(UNFILTERED.toBuilder().setStripeCount(4).build(), stripeCallCount);
+
+    startCalls(UNFILTERED, 1);
+
+    assertThat(responseCount).hasValue(1 + stripeCallCount);
+    assertRefusal("2 subscribers without a filter");
+  }
+
+  @Test
+  void admitsAsManyFilteredSubscribersAsItsRefusalNamesBesideTheUnfilteredOnes() {
+    startCalls(UNFILTERED, 2);
+    startCalls(FILTERED, 4097);
+    assertRefusal("4096 subscribers with a filter");
+
+    startCalls(FILTERED.toBuilder().setExpectedCreationToken(1).build(), 513);
+
+    assertThat(responseCount).hasValue(2 + 4096 + 512);
+    assertRetryableRefusal();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFilteredSubscriberThatStopsReadingHoldsOneResponseUntilItReadsOrLeaves(boolean isLeaving) {
+    ClientCall<?, ?> stalled = startCalls(FILTERED, 1);
+    startCalls(FILTERED, 1).request(Integer.MAX_VALUE);
+    GrpcResponseStream<SubscribeResponse> stalledStream = serverCalls.get(0).stream();
+    GrpcResponseStream<SubscribeResponse> readStream = serverCalls.get(1).stream();
+    SubscriberBudget budget = serverCalls.getFirst().budget();
+    int initialMaxBytes = BUDGET_BYTES / 4 / 16;
+
+    stalledStream.send(createFilteredResponse(BUDGET_BYTES / 4));
+    for (int index = 0; index < 10; index++) {
+      waitUntil("the other call is ready", readStream::isReady);
+      readStream.send(createFilteredResponse(budget.getMaxResponseBytes()));
+    }
+
+    waitUntil("the other call has its responses", () -> responseCount.get() == 2 + 10);
+    assertThat(stalledStream.isReady()).isFalse();
+    assertThat(budget.getMaxResponseBytes()).isEqualTo(SubscriberBudget.MIN_RESPONSE_BYTES);
+    if (isLeaving) {
+      stalled.cancel("the subscriber leaves", null);
+    } else {
+      stalled.request(1);
+      waitUntil("the stalled call is ready", stalledStream::isReady);
+    }
+    waitUntil("the pool is free", () -> budget.getMaxResponseBytes() == initialMaxBytes);
+  }
+
+  private void assertRefusal(String description) {
+    assertThat(closeStatuses).singleElement().matches(ClientLimits::isRefusal);
+    assertThat(closeStatuses.remove().getDescription()).contains(description);
+  }
+
+  private void assertRetryableRefusal() {
+    assertThat(closeStatuses).map(Status::getCode).containsExactly(Status.Code.RESOURCE_EXHAUSTED);
+    assertThat(closeStatuses).noneMatch(ClientLimits::isRefusal);
+  }
+
+  /** Returns the last call once each has its first response or is refused. None reads further. */
+  private ClientCall<?, ?> startCalls(SubscribeRequest request, int callCount) {
+    int outcomeCount = responseCount.get() + closeStatuses.size() + callCount;
+    ClientCall<?, ?> call = startCall(request);
+    for (int index = 1; index < callCount; index++) {
+      call = startCall(request);
+    }
+    waitUntil(
+        "each call has an outcome",
+        () -> responseCount.get() + closeStatuses.size() == outcomeCount);
+    return call;
+  }
+
+  private ClientCall<?, ?> startCall(SubscribeRequest request) {
+    var call = channel.newCall(ResultsGrpc.getSubscribeMethod(), CallOptions.DEFAULT);
+    call.start(
+        new ClientCall.Listener<>() {
+          @Override
+          public void onMessage(SubscribeResponse response) {
+            responseCount.incrementAndGet();
+          }
+
+          @Override
+          public void onClose(Status status, Metadata trailers) {
+            if (status.getCode() != Status.Code.CANCELLED) {
+              closeStatuses.add(status);
+            }
+          }
+        },
+        new Metadata());
+    call.request(1);
+    call.sendMessage(request);
+    call.halfClose();
+    return call;
+  }
+
+  private static SubscribeResponse createFilteredResponse(int byteCount) {
+    return SubscribeResponse.newBuilder()
+        .setFiltered(
+            FilteredResults.newBuilder().setOffsets(ByteString.copyFrom(new byte[byteCount])))
+        .build();
+  }
+
+  private final class RespondingService extends ResultsGrpc.ResultsImplBase {
+    @Override
+    public void subscribe(SubscribeRequest request, StreamObserver<SubscribeResponse> observer) {
+      GrpcResponseStream<SubscribeResponse> stream =
+          new GrpcResponseStream<>(
+              (ServerCallStreamObserver<SubscribeResponse>) observer, 1 << 20, () -> {});
+      serverCalls.add(new OpenCall(stream, SubscriberLimiter.getBudget()));
+      stream.send(
+          request.getAcceptsFilteredResults()
+              ? createFilteredResponse(0)
+              : SubscribeResponse.getDefaultInstance());
+    }
+  }
+}
