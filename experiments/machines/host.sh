@@ -62,13 +62,23 @@ signal_nodes() {
   done
 }
 
-# Each argument is SECONDS:KIND, a fault of this host's nodes at that time after the call.
+# Succeeds if the first node of host $1 is the leading controller.
+is_leader() {
+  local address
+  address=$(grep --only-matching --max-count 1 "http_address: '$1:[0-9]*" "$cluster/cluster.yaml")
+  curl --silent --max-time 0.5 "http://${address#*\'}/metrics" | grep '^ecstream_controller_leader 1' >/dev/null
+}
+
+# Each argument is SECONDS:KIND[:LEADER_HOST], a fault of this host's nodes at that time after the
+# call. With LEADER_HOST, it happens only if that host's controller leads at that time.
 inject_faults() {
-  local start_seconds=$SECONDS fault
+  local start_seconds=$SECONDS fault fault_seconds kind leader_host
   for fault; do
-    sleep $((start_seconds + ${fault%:*} - SECONDS))
-    echo "$EPOCHREALTIME ${fault#*:} $host" >>"$output_directory/faults"
-    case ${fault#*:} in
+    IFS=: read -r fault_seconds kind leader_host <<<"$fault"
+    sleep $((start_seconds + fault_seconds > SECONDS ? start_seconds + fault_seconds - SECONDS : 0))
+    [[ -z $leader_host ]] || is_leader "$leader_host" || continue
+    echo "$EPOCHREALTIME $kind $host" >>"$output_directory/faults"
+    case $kind in
       pause100) signal_nodes STOP && sleep 0.1 && signal_nodes CONT ;;
       pause2s) signal_nodes STOP && sleep 2 && signal_nodes CONT ;;
       stutter) for _ in {1..40}; do signal_nodes STOP && sleep 0.05 && signal_nodes CONT && sleep 0.05; done ;;
@@ -79,8 +89,11 @@ inject_faults() {
 }
 
 # Runs the checker on port 7700; the arguments are options of 'ecstream bench'.
+# Each second of the next 20 minutes is a phase of the report, named by its Unix time.
 check_results() {
+  seq "$EPOCHSECONDS" $((EPOCHSECONDS + 1200)) | sed 's/.*/& &/' >"$output_directory/marks"
   "$ecstream" bench --config "$cluster/cluster.yaml" --listen "$host:7700" --json \
+    --marks "$output_directory/marks" \
     --timeline "$output_directory/timeline.csv" "$@" \
     >"$output_directory/bench.json" 2>"$output_directory/bench.log"
 }
