@@ -9,3 +9,47 @@ One machine has no links to fill, and its stalls are emulated. Two questions nee
    real process cannot be run on one machine. The smallest fleet has 3 sources, 2 sinks, 3 controllers, 10 machines of processors, 8 generators and a checker: 90 cores.
 2. What limits 16 sources and 8 sinks at 10 million flights/s, and at 3 million with every event labelled? One machine saturates at 8.9 million, and cannot hold 24 busy sources and sinks.
    [0.4.0](scale.md) waited for the slowest holder, and its sinks' role threads were near their limit. The answer is needed twice: before dispatch moves ahead of the commit, to find the other limits, and after it.
+
+## Method
+
+The machines and scripts are those of [scale.md](scale.md) and [fault-matrix.md](fault-matrix.md): virtual machines on shared hosts, as they came, with ext4, a round trip of 2 ms, traffic tunnelled through their own cores,
+no TLS and no ahead-of-time caches. Generators have 2 cores. *Sockets* is a program that moves the same bytes between the same machines, with the same hedges, but without disks, consensus or arithmetic.
+No result was wrong, missing or refused in any run. Latencies are in ms.
+
+## Before dispatch moved: commit 80290bb2
+
+### The user's load
+
+Two of the three sources lost 2 to 4 of their 8 cores to steal for the first four minutes, and under 1 afterwards. Sockets had a median of 26 and a p99.9 of 700 in 20 s.
+The whole run of 350 s had a median of 70 and a p99.9 of 1,974. A cell has the worst latency from the fault to the next one, and the longest output gap.
+
+| Fault | Source | Sink | Controllers, in turn |
+| --- | --- | --- | --- |
+| Pause, 100 ms | 1,398 (136) | 328 (93) | Leader 250 (111); follower 1,716 (215) |
+| Pause, 2 s | 2,347 (255) | 181 (51) | Leader 420 (127); follower 2,077 (170) |
+| Stutter | 299 (66) | 243 (91) | Leader 1,250 (189); follower 685 (156) |
+| Kill and restart | 493 (90) | 258 (125) | Leader 1,224 (186); follower 623 (109) |
+| Partition | 237 (177) | 281 (127) | 201 (120); 148 (51); 351 (168) |
+| 1% loss | 133 (36) | 179 (58) | 390 (84); 120 (40); 106 (37) |
+| Slow link | 211 (94) | 420 (91) | 175 (64); 190 (66); 123 (51) |
+| Slow disk | 203 (86) | 159 (49) | 109 (29); 174 (52); 202 (61) |
+
+The figures above 1 s are not the faults': a paused follower cannot cause them, and the first began 3 s after its fault had ended. Each coincides with a steal of 4 cores at one source.
+The time from a commit to its results then rose from 20 to 90, and requests waited 260 in `queue` even at the source without steal. The credit explains that. With three sources it admits about
+`120 ms * peak rate / (25 ms + that time)`, which is less than the load once that time exceeds 95 ms. So a slow holder lowers the whole cluster's rate, and not only delays its results.
+
+### Sixteen sources
+
+Flights, 160 processors on 40 machines with 2 of every group down, and 32 producers. These runs had no further fault.
+
+| Million events/s | Label share | Seconds | p50 | p99.9 | Acknowledgements: p50 | p99.9 | Sockets: p50 | p99.9 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 10 | 0.02 | 20 | 83 | 445 | 46 | 219 | 33 | 80 |
+| 15 | 0.02 | 16 | 114 | 381 | 51 | 326 | 39 | 137 |
+| 3 | 1.0 | 16 | 61 | 136 | 41 | 116 | | |
+
+- The rate is no longer the limit: 0.4.0 peaked at 11.7 million. At 10 million, the sinks' role threads used 0.4 to 0.55 cores and the leading controller's 0.3.
+- The stages' means at 10 million were `queue` 15, `store` 16, `commit` 11, `train` 12, `process` 8 and `decode` 5.
+- The acknowledgement alone misses 200 ms. A producer hedges after 25 ms plus twice the usual latency, and the hedge then takes that latency again. So each ms before the commit costs three in the tail.
+- The worst second at 10 million, 480, had ordinary acknowledgements. Both sinks of one pair had steal in that run, 4.2 and 2.0 cores, and the order still gave that pair a quarter of the events.
+- Producers did leave the two sources with a steal of 3.6 and 2.4 cores: they kept 0.09 and 0.39 million events/s, of an equal part of 0.63.

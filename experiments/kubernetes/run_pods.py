@@ -51,7 +51,7 @@ def patch_status(kind: str, name: str, status: Json) -> None:
 
 
 def get_address(pod_name: str) -> str:
-    return f"10.77.0.{address_indexes[pod_name]}"
+    return f"10.244.0.{address_indexes[pod_name]}"
 
 
 def create_network(pod: Json) -> None:
@@ -170,7 +170,7 @@ def main() -> None:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())
     hosts_file.write_text("127.0.0.1 localhost\n")
     run_command(*"ip link add pods up type bridge".split())
-    run_command(*"ip address add 10.77.0.1/24 dev pods".split())
+    run_command(*"ip address add 10.244.0.1/24 dev pods".split())
     running: dict[str, RunningPod] = {}
     try:
         while True:

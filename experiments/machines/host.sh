@@ -70,13 +70,14 @@ is_leader() {
 }
 
 # Each argument is SECONDS:KIND[:LEADER_HOST], a fault of this host's nodes at that time after the
-# call. With LEADER_HOST, it happens only if that host's controller leads at that time.
+# call. With LEADER_HOST, it happens only if that host's controller leads 2 s earlier.
 inject_faults() {
   local start_seconds=$SECONDS fault fault_seconds kind leader_host
   for fault; do
     IFS=: read -r fault_seconds kind leader_host <<<"$fault"
-    sleep $((start_seconds + fault_seconds > SECONDS ? start_seconds + fault_seconds - SECONDS : 0))
+    sleep $((start_seconds + fault_seconds - 2 > SECONDS ? start_seconds + fault_seconds - 2 - SECONDS : 0))
     [[ -z $leader_host ]] || is_leader "$leader_host" || continue
+    sleep 2
     echo "$EPOCHREALTIME $kind $host" >>"$output_directory/faults"
     case $kind in
       pause100) signal_nodes STOP && sleep 0.1 && signal_nodes CONT ;;
