@@ -37,6 +37,7 @@ class SourceCall:
         self.next_sequence = self._attempt_bytes = self._received_count = self._answer_count = 0
         self.is_healthy = self.is_refusing = self.is_open = self._has_heartbeat = False
         self._credit_bytes: int | None = 0
+        self._added_interval_nanos = 0
         self.reported_weights: dict[str, int] = {}
 
     def try_open(self, now: int) -> bool:
@@ -72,8 +73,9 @@ class SourceCall:
         self.reported_weights = {item.source_id: item.weight for item in heartbeat.source_weights}
         self._received_count = heartbeat.received_request_count
         self._credit_bytes = heartbeat.credit_bytes if heartbeat.HasField("credit_bytes") else None
+        self._added_interval_nanos = heartbeat.added_interval_millis * 1_000_000
         if heartbeat.is_throttled:
-            self.wait_start_nanos = self.throttled_nanos = now
+            self.wait_start_nanos, self.throttled_nanos = now + self._added_interval_nanos, now
         if heartbeat.is_throttled or not self.is_healthy:
             self._progress_nanos = now
 
@@ -135,7 +137,8 @@ class SourceCall:
 
     def _is_responsive(self, now: int) -> bool:
         if self._is_heartbeat_expected():
-            return now - self._activity_nanos < _INACTIVITY_TIMEOUT_NANOS
+            timeout_nanos = _INACTIVITY_TIMEOUT_NANOS + self._added_interval_nanos
+            return now - self._activity_nanos < timeout_nanos
         wait_nanos = now - max(self._activity_nanos, self._progress_nanos)
         return not self.attempts or wait_nanos < _FIRST_RESPONSE_TIMEOUT_NANOS
 

@@ -22,7 +22,7 @@ public final class EventPacker {
   public static final int MAX_REQUEST_TEXT_BYTES = 8 << 20;
 
   /** Packing would save a larger request more than its column headers cost in CPU time. */
-  private static final int MAX_SMALL_REQUEST_BYTES = 16 << 10;
+  public static final int MAX_SMALL_REQUEST_BYTES = 16 << 10;
 
   /** A request is small only if a micro-batch can hold this many like it. */
   private static final int MIN_SMALL_REQUESTS_PER_BATCH = 8;

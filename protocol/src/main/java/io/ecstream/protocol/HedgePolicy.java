@@ -170,6 +170,12 @@ public final class HedgePolicy {
         .orElseThrow();
   }
 
+  /** Returns false if {@link #tryHedge} would, whatever the alternative is. */
+  public boolean mayBeLate(int peerIndex, long ageNanos, long nowNanos) {
+    return ageNanos > MARGIN_NANOS
+        || getStallLatencyNanos(peers.get(peerIndex), nowNanos) > (double) MARGIN_NANOS;
+  }
+
   /**
    * Returns whether to repeat, at {@code alternativeIndex}, {@code itemCount} items of which the
    * oldest has waited {@code ageNanos} for {@code peerIndex}. That is so if the alternative is

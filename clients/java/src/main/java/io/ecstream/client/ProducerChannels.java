@@ -1,6 +1,9 @@
 package io.ecstream.client;
 
+import com.google.common.io.Closer;
 import io.ecstream.protocol.v1.ActiveNodes;
+import java.io.IOException;
+import java.nio.channels.SocketChannel;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
@@ -18,6 +21,9 @@ import java.util.Set;
 final class ProducerChannels {
   /** A producer without requests only opens and closes calls, which can wait for 100 ms. */
   private static final int TICKS_PER_IDLE_POLL = 10;
+
+  /** For the selector of a new thread, and for the files that the JVM reads on first use. */
+  private static final int SPARE_DESCRIPTOR_COUNT = 8;
 
   private static final IdentityHashMap<ClientConfig, SharedPool<ProducerChannels>> POOLS_BY_CONFIG =
       new IdentityHashMap<>();
@@ -121,9 +127,24 @@ final class ProducerChannels {
   }
 
   private static ProducerChannels openChannels(ClientConfig config) {
+    requireDescriptors(config.sourceAddresses().size() + SPARE_DESCRIPTOR_COUNT);
     ProducerChannels shared = new ProducerChannels(config);
     shared.channels.setTickListener(shared::handleTick);
     return shared;
+  }
+
+  /** gRPC would retry a socket that it cannot open, like a source that is down. */
+  private static void requireDescriptors(int descriptorCount) {
+    try (Closer sockets = Closer.create()) {
+      for (int count = 0; count < descriptorCount; count++) {
+        sockets.register(SocketChannel.open());
+      }
+    } catch (IOException e) {
+      throw new ClientException(
+          "cannot open a socket for each source (%s); raise this process's limit of file descriptors (ulimit -n), or open its producers with one ClientConfig object and a lower maxConnectionCount"
+              .formatted(e.getMessage()),
+          e);
+    }
   }
 
   private void handleTick() {

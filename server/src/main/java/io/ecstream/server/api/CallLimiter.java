@@ -5,6 +5,7 @@ import io.ecstream.protocol.HeartbeatHeader;
 import io.ecstream.protocol.v1.IngestGrpc;
 import io.ecstream.protocol.v1.OpenProducerRequest;
 import io.ecstream.protocol.v1.ResultsGrpc;
+import io.ecstream.protocol.v1.SubscribeRequest;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
@@ -24,7 +25,7 @@ public final class CallLimiter implements ServerInterceptor {
   private static final int MAX_PRODUCER_COUNT = 16_384;
 
   /** Has room for the producers of a failed source, which are most with three sources. */
-  private static final int MAX_PRODUCE_CALL_COUNT = MAX_PRODUCER_COUNT * 3 / 2;
+  static final int MAX_PRODUCE_CALL_COUNT = MAX_PRODUCER_COUNT * 3 / 2;
 
   /** A Produce call that needs a heartbeat every 20 ms counts as this many. */
   private static final int PERIODIC_HEARTBEAT_PERMITS = 8;
@@ -40,9 +41,11 @@ public final class CallLimiter implements ServerInterceptor {
               .formatted(MAX_PRODUCER_COUNT, PERIODIC_HEARTBEAT_PERMITS));
 
   private final int maxSubscribeCallCount;
+  private final ConnectionLimiter connections;
   private final Map<String, Semaphore> permitsByMethod = new ConcurrentHashMap<>();
 
-  public CallLimiter(int maxSubscribeCallCount) {
+  public CallLimiter(int maxSubscribeCallCount, ConnectionLimiter connections) {
+    this.connections = connections;
     this.maxSubscribeCallCount = maxSubscribeCallCount;
   }
 
@@ -73,10 +76,7 @@ public final class CallLimiter implements ServerInterceptor {
         if (isRefused) {
           return;
         }
-        Status admission =
-            message instanceof OpenProducerRequest request
-                ? checkProducerLimit(request)
-                : Status.OK;
+        Status admission = checkNewClient(message);
         isRefused = !admission.isOk();
         if (isRefused) {
           call.close(admission, new Metadata());
@@ -108,10 +108,18 @@ public final class CallLimiter implements ServerInterceptor {
   }
 
   /** An open producer also calls OpenProducer, to store its cursor or to fence itself. */
-  private Status checkProducerLimit(OpenProducerRequest request) {
-    boolean isNewProducer = !request.hasCursorUpdate() && request.getExpectedOwnerToken() == 0;
-    int producerCount = MAX_PRODUCE_CALL_COUNT - getPermits(PRODUCE_METHOD).availablePermits();
-    return isNewProducer && producerCount >= MAX_PRODUCER_COUNT ? TOO_MANY_PRODUCERS : Status.OK;
+  private Status checkNewClient(Object message) {
+    return switch (message) {
+      case OpenProducerRequest request
+          when !request.hasCursorUpdate() && request.getExpectedOwnerToken() == 0 ->
+          MAX_PRODUCE_CALL_COUNT - getPermits(PRODUCE_METHOD).availablePermits()
+                  >= MAX_PRODUCER_COUNT
+              ? TOO_MANY_PRODUCERS
+              : connections.checkNewClient();
+      case SubscribeRequest request when !request.hasExpectedCreationToken() ->
+          connections.checkNewClient();
+      default -> Status.OK;
+    };
   }
 
   private Semaphore getPermits(String method) {

@@ -2,6 +2,7 @@ package io.ecstream.server.api;
 
 import static io.ecstream.server.runtime.Timeouts.BUSY_POLL_INTERVAL_NANOS;
 
+import io.ecstream.protocol.EventPacker;
 import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.server.runtime.Environment;
@@ -171,12 +172,14 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
             request.getSerializedSize() * MAX_PIPELINED_REQUESTS);
   }
 
-  /** Packing plain requests on the gRPC thread alone would limit the rate of the call. */
+  /** Packing large plain requests on the gRPC thread alone would limit the rate of the call. */
   private Runnable prepareBundleHandler(ProduceRequest first) {
     Stream<ProduceRequest> requests =
         Stream.concat(Stream.of(first), first.getBundledRequestsList().stream());
     List<Runnable> handlers =
-        (first.hasPackedEvents() ? requests : requests.parallel())
+        (first.getEvents().getSerializedSize() > EventPacker.MAX_SMALL_REQUEST_BYTES
+                ? requests.parallel()
+                : requests)
             .map(this::prepareHandler)
             .toList();
     return () -> {

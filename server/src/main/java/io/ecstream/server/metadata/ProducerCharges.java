@@ -2,7 +2,10 @@ package io.ecstream.server.metadata;
 
 import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.ProducerRange;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
@@ -10,6 +13,9 @@ import java.util.stream.Stream;
  * may depend on them. Events that an earlier release ordered are charged to no producer.
  */
 public final class ProducerCharges {
+  /** Every node applies each charge, so a micro-batch of more ranges is sampled. */
+  private static final int MAX_CHARGES_PER_BATCH = 8;
+
   private final ChargeQueue payloadCharges;
   private final ChargeQueue resultCharges;
 
@@ -53,6 +59,9 @@ public final class ProducerCharges {
     for (ProducerRange range : ranges) {
       eventCount += range.getEventCount();
     }
+    if (ranges.size() > MAX_CHARGES_PER_BATCH) {
+      ranges = sampleRanges(ranges, (int) eventCount, firstOffset);
+    }
     long offset = firstOffset;
     for (ProducerRange range : ranges) {
       long recordBytes = BacklogCharge.computeRecordCharge(payloadBytes) * range.getEventCount();
@@ -62,6 +71,35 @@ public final class ProducerCharges {
           range.getProducerId(), offset, range.getResultBytes() + batchBytes / eventCount);
       offset += range.getEventCount();
     }
+  }
+
+  /**
+   * Divides the events and result bytes of {@code ranges} into equal parts, and gives each to the
+   * producer of one of its events. So a producer's share is right on average, and one charge
+   * exceeds its request by at most such a part.
+   */
+  private static List<ProducerRange> sampleRanges(
+      List<ProducerRange> ranges, int eventCount, long firstOffset) {
+    long resultBytes = ranges.stream().mapToLong(ProducerRange::getResultBytes).sum();
+    // The seed is in the metadata, so all nodes sample the same events.
+    RandomGenerator random = new SplittableRandom(firstOffset);
+    List<ProducerRange> samples = new ArrayList<>(MAX_CHARGES_PER_BATCH);
+    int rangeIndex = -1;
+    int rangeEndRow = 0;
+    for (int part = 0; part < MAX_CHARGES_PER_BATCH; part++) {
+      int startRow = part * eventCount / MAX_CHARGES_PER_BATCH;
+      int endRow = (part + 1) * eventCount / MAX_CHARGES_PER_BATCH;
+      for (int row = random.nextInt(startRow, endRow); rangeEndRow <= row; ) {
+        rangeEndRow += ranges.get(++rangeIndex).getEventCount();
+      }
+      samples.add(
+          ProducerRange.newBuilder()
+              .setProducerId(ranges.get(rangeIndex).getProducerId())
+              .setEventCount(endRow - startRow)
+              .setResultBytes((int) (resultBytes * (endRow - startRow) / eventCount))
+              .build());
+    }
+    return samples;
   }
 
   /**

@@ -5,6 +5,7 @@ import io.ecstream.server.api.ApiLimits;
 import io.ecstream.server.api.ApiTrafficMetrics;
 import io.ecstream.server.api.CallLimiter;
 import io.ecstream.server.api.ClusterIdInterceptor;
+import io.ecstream.server.api.ConnectionLimiter;
 import io.ecstream.server.api.ConnectionTracker;
 import io.ecstream.server.api.HeartbeatModeInterceptor;
 import io.ecstream.server.api.SubscriberLimiter;
@@ -39,7 +40,12 @@ final class ApiServer {
   private static final int MAX_INBOUND_MESSAGE_BYTES = 8 << 20;
   private static final int PARTIAL_MESSAGE_BUDGET_BYTES =
       Math.max(MAX_INBOUND_MESSAGE_BYTES, ApiLimits.BUDGET_BYTES);
-  private static final int MAX_CALLS_PER_CONNECTION = 1024;
+
+  /**
+   * Above the limits of {@link CallLimiter}, since a call beyond this one waits without an error.
+   */
+  private static final int MAX_CALLS_PER_CONNECTION = 1 << 16;
+
   private static final int MIN_READ_BYTES = 2 << 10;
   private static final int MAX_READ_BYTES = 256 << 10;
 
@@ -71,9 +77,10 @@ final class ApiServer {
     ConnectionTracker connectionTracker = new ConnectionTracker();
     PartialMessageLimiter messageLimiter = new PartialMessageLimiter(PARTIAL_MESSAGE_BUDGET_BYTES);
     SubscriberLimiter subscriberLimiter = new SubscriberLimiter(ApiLimits.BUDGET_BYTES);
+    ConnectionLimiter connectionLimiter = new ConnectionLimiter();
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(new InetSocketAddress(hostPort.host(), hostPort.port()))
-            .channelType(EventLoops.getServerChannelType())
+            .channelFactory(connectionLimiter::createListener)
             .bossEventLoopGroup(group)
             .workerEventLoopGroup(group)
             .withChildOption(ChannelOption.ALLOCATOR, ByteBufAllocator.DEFAULT)
@@ -88,7 +95,7 @@ final class ApiServer {
             .intercept(connectionTracker)
             .intercept(new HeartbeatModeInterceptor())
             .intercept(subscriberLimiter)
-            .intercept(new CallLimiter(subscriberLimiter.getMaxCallCount()))
+            .intercept(new CallLimiter(subscriberLimiter.getMaxCallCount(), connectionLimiter))
             .intercept(new ClusterIdInterceptor(clusterId))
             .flowControlWindow(ApiLimits.FLOW_CONTROL_WINDOW_BYTES)
             .maxInboundMessageSize(MAX_INBOUND_MESSAGE_BYTES)

@@ -18,12 +18,15 @@ record BacklogLimiter(
   /** Returns the reason to refuse a request that would add {@code requestBytes}, if any. */
   Optional<String> findRefusalReason(String producerId, long requestBytes, long backlogBytes) {
     long uncommittedBytes = shares.getUncommittedBytes();
-    long ownUncommittedBytes = shares.getUncommittedBytes(producerId);
     if (exceedsBacklog(producerId, requestBytes, backlogBytes, maxBacklogBytes)) {
       return Optional.of(
           "the backlog of %d bytes is near backlog.max_bytes (%d); subscribers must consume results first"
               .formatted(backlogBytes, maxBacklogBytes));
     }
+    if (!exceedsBound(uncommittedBytes, requestBytes, Long.MAX_VALUE, maxUncommittedBytes)) {
+      return Optional.empty();
+    }
+    long ownUncommittedBytes = shares.getUncommittedBytes(producerId);
     // A busy producer that has just moved to this source occupies nothing here.
     long reservedBytes =
         shares.isQuiet(producerId)
@@ -38,6 +41,11 @@ record BacklogLimiter(
 
   /** Returns whether the request must be refused if the backlog's bound is {@code boundBytes}. */
   boolean exceedsBacklog(String producerId, long requestBytes, long backlogBytes, long boundBytes) {
+    // Far from the bound, no producer's share needs to be looked up.
+    long maxUsedBytes = backlogBytes + sourceCount * shares.getUncommittedBytes();
+    if (!exceedsBound(maxUsedBytes, requestBytes, Long.MAX_VALUE, boundBytes)) {
+      return false;
+    }
     long ownUncommittedBytes = shares.getUncommittedBytes(producerId);
     long ownBytes = ownUncommittedBytes + shares.getBacklogBytes(producerId);
     // Each other source may have accepted as much from a similar producer.

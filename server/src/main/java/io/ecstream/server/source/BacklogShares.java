@@ -21,6 +21,7 @@ final class BacklogShares {
   private ProducerCharges charges = new MetadataState().getProducerCharges();
 
   private long producerCount;
+  private boolean isCountOutdated;
   private long uncommittedBytes;
 
   void recordProposal(MetadataState.AppliedProposal proposal) {
@@ -50,12 +51,14 @@ final class BacklogShares {
 
   /** Returns whether the producer has less than half of the mean share. */
   boolean isQuiet(String producerId) {
+    if (isCountOutdated) {
+      isCountOutdated = false;
+      producerCount = charges.countProducers(MIN_COUNTED_FRACTION);
+    }
     return 2 * getBacklogBytes(producerId) * producerCount < Math.max(1, charges.getChargedBytes());
   }
 
   void poll(long nowNanos) {
-    if (countInterval.tryRestart(nowNanos)) {
-      producerCount = charges.countProducers(MIN_COUNTED_FRACTION);
-    }
+    isCountOutdated |= countInterval.tryRestart(nowNanos);
   }
 }

@@ -8,6 +8,7 @@ import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -17,6 +18,14 @@ import java.util.function.BooleanSupplier;
 final class HeartbeatSender {
   /** Spreads a change over time, since a burst to all idle calls would stall the role thread. */
   private static final int IDLE_UPDATES_PER_INTERVAL = 128;
+
+  /**
+   * Each further group of this many waiting calls lengthens their interval. Otherwise a source that
+   * falls behind would send up to 50 heartbeats a second on each call, and fall further behind.
+   */
+  private static final int WAITING_CALLS_PER_INTERVAL = 128;
+
+  private static final int MAX_ADDED_INTERVAL_COUNT = 9;
 
   private final ClusterView view;
   private final RunBuilder runs;
@@ -51,12 +60,17 @@ final class HeartbeatSender {
     }
     List<ProduceCall> activeCalls =
         calls.stream().filter(call -> !call.isIdle() && !call.isClosed()).toList();
+    long waitingCount = activeCalls.stream().filter(call -> call.getUnansweredCount() > 0).count();
+    long addedNanos =
+        Math.min(waitingCount / WAITING_CALLS_PER_INTERVAL, MAX_ADDED_INTERVAL_COUNT)
+            * CLIENT_HEARTBEAT_INTERVAL_NANOS;
     ProduceResponse heartbeat =
         ProduceResponse.newBuilder()
             .setIsHealthy(canCommit.getAsBoolean())
             .setIsThrottled(runs.takeThrottledFlag())
             .addAllSourceWeights(weights.listReducedWeights())
             .setCreditBytes(credit.updateCredit(activeCalls))
+            .setAddedIntervalMillis((int) TimeUnit.NANOSECONDS.toMillis(addedNanos))
             .build();
     for (ProduceCall call : activeCalls) {
       if (call.isHeartbeatDue(heartbeat)) {

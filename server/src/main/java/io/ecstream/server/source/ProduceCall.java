@@ -1,15 +1,21 @@
 package io.ecstream.server.source;
 
+import static io.ecstream.server.runtime.Timeouts.CLIENT_HEARTBEAT_INTERVAL_NANOS;
+
 import io.ecstream.protocol.v1.ActiveNodes;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.server.metadata.ProducerTable;
 import io.ecstream.server.runtime.ResponseStream;
 import io.ecstream.server.wire.ProducerRange;
 import io.grpc.Status;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one Produce call. Used on the role thread. */
 public final class ProduceCall {
+  /** A request's first heartbeat then comes within 80 ms, and a producer waits for 100. */
+  private static final int MAX_FIRST_WAIT_INTERVALS = 3;
+
   private final ResponseStream<ProduceResponse> responses;
 
   private final boolean hasOnDemandHeartbeats;
@@ -20,9 +26,13 @@ public final class ProduceCall {
   private @Nullable ProduceResponse sentHeartbeat;
   private long receivedCount;
 
-  /** The value of {@link #receivedCount} at the start of the current heartbeat interval. */
-  private long earlierReceivedCount;
+  /** The values of {@link #receivedCount} at the starts of the last intervals, newest first. */
+  private final long[] earlierReceivedCounts = new long[MAX_FIRST_WAIT_INTERVALS];
 
+  /** The {@link #receivedCount} of the latest heartbeat, and the intervals to skip after it. */
+  private long reportedCount;
+
+  private int skippedIntervalCount;
   private long sentEpoch;
   private long pendingBytes;
   private int unansweredCount;
@@ -93,7 +103,7 @@ public final class ProduceCall {
     return hasOnDemandHeartbeats
         && sentHeartbeat != null
         && unansweredCount == 0
-        && receivedCount == earlierReceivedCount;
+        && receivedCount == earlierReceivedCounts[0];
   }
 
   int getUnansweredCount() {
@@ -102,16 +112,30 @@ public final class ProduceCall {
 
   /**
    * Returns whether to send {@code heartbeat} at the end of the current interval. On demand, that
-   * is so for a new call, while a request of an earlier interval is unanswered, and if a call with
-   * new requests is throttled or has outdated figures. So a prompt answer needs no heartbeat.
+   * is so for a new call, and otherwise in the first of these cases that applies:
+   *
+   * <ol>
+   *   <li>The latest heartbeat has reported a request that is still unanswered: when its interval,
+   *       with {@code added_interval_millis}, has elapsed.
+   *   <li>A request has been unanswered for a whole such interval, or for 60 ms.
+   *   <li>The call has new requests, and is throttled or has outdated figures.
+   * </ol>
+   *
+   * <p>So a prompt answer needs no heartbeat. Call it once per interval.
    */
   boolean isHeartbeatDue(ProduceResponse heartbeat) {
-    if (!hasOnDemandHeartbeats
-        || sentHeartbeat == null
-        || receivedCount - unansweredCount < earlierReceivedCount) {
+    if (!hasOnDemandHeartbeats || sentHeartbeat == null) {
       return true;
     }
-    if (receivedCount == earlierReceivedCount) {
+    long answerCount = receivedCount - unansweredCount;
+    if (answerCount < reportedCount) {
+      return skippedIntervalCount-- <= 0;
+    }
+    int waitCount = Math.min(countIntervals(heartbeat), MAX_FIRST_WAIT_INTERVALS);
+    if (answerCount < earlierReceivedCounts[waitCount - 1]) {
+      return true;
+    }
+    if (receivedCount == earlierReceivedCounts[0]) {
       return false;
     }
     long sentBytes = sentHeartbeat.getCreditBytes();
@@ -122,7 +146,9 @@ public final class ProduceCall {
   }
 
   void startInterval() {
-    earlierReceivedCount = receivedCount;
+    System.arraycopy(
+        earlierReceivedCounts, 0, earlierReceivedCounts, 1, MAX_FIRST_WAIT_INTERVALS - 1);
+    earlierReceivedCounts[0] = receivedCount;
   }
 
   /** Returns whether the producer would choose among the sources differently after this one. */
@@ -145,7 +171,12 @@ public final class ProduceCall {
         heartbeat.toBuilder()
             .setIsThrottled(heartbeat.getIsThrottled() && unansweredCount > 0)
             .setReceivedRequestCount(receivedCount);
+    if (!hasOnDemandHeartbeats) {
+      response.clearAddedIntervalMillis();
+    }
     sentHeartbeat = heartbeat;
+    reportedCount = receivedCount;
+    skippedIntervalCount = countIntervals(heartbeat) - 1;
     if (lacksSources(sources)) {
       sentEpoch = sources.getEpoch();
       response.setSources(sources);
@@ -155,6 +186,11 @@ public final class ProduceCall {
 
   void failCall(Status status) {
     responses.close(status);
+  }
+
+  private static int countIntervals(ProduceResponse heartbeat) {
+    long addedNanos = TimeUnit.MILLISECONDS.toNanos(heartbeat.getAddedIntervalMillis());
+    return 1 + (int) (addedNanos / CLIENT_HEARTBEAT_INTERVAL_NANOS);
   }
 
   private boolean isAfterRefusal(ProducerRange range) {

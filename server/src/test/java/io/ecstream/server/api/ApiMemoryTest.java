@@ -187,7 +187,7 @@ class ApiMemoryTest {
     Server server =
         NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
             .directExecutor()
-            .intercept(new CallLimiter(/* maxSubscribeCallCount= */ 0))
+            .intercept(new CallLimiter(/* maxSubscribeCallCount= */ 0, new ConnectionLimiter()))
             .addService(service)
             .build()
             .start();

@@ -56,7 +56,7 @@ class SubscriberLimiterTest {
         NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
             .directExecutor()
             .intercept(limiter)
-            .intercept(new CallLimiter(limiter.getMaxCallCount()))
+            .intercept(new CallLimiter(limiter.getMaxCallCount(), new ConnectionLimiter()))
             .addService(new RespondingService())
             .build()
             .start();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.ProducerRange;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -62,6 +63,23 @@ final class ProducerChargesTest {
     assertThat(createSnapshot().getResultChargesCount())
         .isLessThanOrEqualTo(ChargeQueue.MAX_CHARGE_COUNT);
     assertThat(charges.getChargedBytes("flood") / (60_000 * 4097.0)).isBetween(0.45, 0.5);
+  }
+
+  /** The flood always has the same rows, which a fixed stride would miss or always hit. */
+  @Test
+  void samplesAMicroBatchOfManyRequestsInProportionToTheirEvents() {
+    for (long offset = 0; offset < 1_000_000; offset += 500) {
+      List<ProducerRange> ranges = new ArrayList<>();
+      for (int index = 0; index < 50; index++) {
+        ranges.add(createRange(index % 5 == 1 ? "flood" : "quiet-" + index, 10));
+      }
+      charges.chargeBatch(offset, ranges, 40_000, 500);
+    }
+
+    assertThat(charges.getChargedBytes() / (2000.0 * (40_000 + 500 + 2 * 4096)))
+        .isCloseTo(1, within(0.001));
+    assertThat(getBacklogFraction("flood")).isCloseTo(0.2, within(0.01));
+    assertThat(getBacklogFraction("quiet-0")).isCloseTo(0.02, within(0.005));
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.metadata.ProducerTable;
 import io.ecstream.server.wire.ProducerRange;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ProduceCallTest {
@@ -63,6 +64,19 @@ class ProduceCallTest {
 
     call.answerRequest(ProduceResponse.getDefaultInstance());
     assertThat(endInterval(call, HEALTHY)).as("answered request").isFalse();
+  }
+
+  @Test
+  void anAddedIntervalDelaysTheFirstHeartbeatByAtMost40MillisAndSpacesTheNext() {
+    ProduceResponse heartbeat = HEALTHY.toBuilder().setAddedIntervalMillis(80).build();
+    ProduceCall call = new ProduceCall(stream, true);
+    endInterval(call, heartbeat);
+
+    beginRequest(call);
+
+    assertThat(IntStream.rangeClosed(1, 15).filter(_ -> endInterval(call, heartbeat)))
+        .containsExactly(4, 9, 14);
+    assertThat(stream.responses.getLast().getAddedIntervalMillis()).isEqualTo(80);
   }
 
   @Test

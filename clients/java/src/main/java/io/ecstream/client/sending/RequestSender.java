@@ -274,6 +274,11 @@ public final class RequestSender<R extends RequestSender.Request> {
       return;
     }
     int activeIndex = activeCall.sourceIndex;
+    long ageNanos = activeCall.getAgeNanos(nowNanos);
+    if (activeCall.equals(calls.listCalls().get(0))
+        && !policy.mayBeLate(activeIndex, ageNanos, nowNanos)) {
+      return;
+    }
     // A stall that all sources share must not spread a request over more than two of them.
     List<Integer> candidates =
         calls.listUsable(
@@ -285,7 +290,6 @@ public final class RequestSender<R extends RequestSender.Request> {
       return;
     }
     int alternativeIndex = policy.selectPeer(candidates, nowNanos);
-    long ageNanos = activeCall.getAgeNanos(nowNanos);
     SourceCall assignedCall =
         calls.listCalls().stream()
             .filter(call -> call.equals(activeCall) || call.isUsable(nowNanos))

@@ -5,6 +5,7 @@ import io.ecstream.protocol.v1.SourceWeight;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,7 @@ final class SourceCall {
   /** Two missed heartbeats. Exceeds their interval plus what a pause of this process counts. */
   private static final long INACTIVITY_TIMEOUT_NANOS = 50_000_000;
 
-  /** The first heartbeat for a request comes two intervals after its arrival. */
+  /** The first heartbeat for a request comes at most four intervals after its arrival. */
   private static final long FIRST_RESPONSE_TIMEOUT_NANOS = 100_000_000;
 
   /** A call that is connecting or unhealthy for this long needs a substitute. */
@@ -58,6 +59,10 @@ final class SourceCall {
   private long receivedCount;
 
   private long answerCount;
+
+  /** By how much the latest heartbeat has lengthened the interval to the next. */
+  private long addedIntervalNanos;
+
   private long neededNanos;
 
   /** Since when the call has been opening or unhealthy. */
@@ -135,6 +140,7 @@ final class SourceCall {
   private void resetCall() {
     receivedCount = 0;
     answerCount = 0;
+    addedIntervalNanos = 0;
     attempts.clear();
     attemptBytes = 0;
     creditBytes = 0;
@@ -153,11 +159,12 @@ final class SourceCall {
     unhealthyNanos = isHealthy ? nowNanos : unhealthyNanos;
     isHealthy = heartbeat.getIsHealthy();
     receivedCount = heartbeat.getReceivedRequestCount();
+    addedIntervalNanos = TimeUnit.MILLISECONDS.toNanos(heartbeat.getAddedIntervalMillis());
     reportedWeights = heartbeat.getSourceWeightsList();
     creditBytes = heartbeat.hasCreditBytes() ? heartbeat.getCreditBytes() : Long.MAX_VALUE;
     if (heartbeat.getIsThrottled()) {
       throttledNanos = nowNanos;
-      restartWait(nowNanos);
+      restartWait(nowNanos + addedIntervalNanos);
     }
     if (heartbeat.getIsThrottled() || !isHealthy) {
       progressNanos = nowNanos;
@@ -224,7 +231,10 @@ final class SourceCall {
     return attempts.size();
   }
 
-  /** Returns how long the oldest attempt, which must exist, has waited for this source. */
+  /**
+   * Returns how long the oldest attempt, which must exist, has waited for this source. It is
+   * negative while a throttled heartbeat covers the present.
+   */
   long getAgeNanos(long nowNanos) {
     return nowNanos - Math.max(waitStartNanos, attempts.values().iterator().next().sentNanos());
   }
@@ -301,7 +311,7 @@ final class SourceCall {
 
   private boolean isResponsive(long nowNanos) {
     return isHeartbeatExpected()
-        ? nowNanos - activityNanos < INACTIVITY_TIMEOUT_NANOS
+        ? nowNanos - activityNanos < INACTIVITY_TIMEOUT_NANOS + addedIntervalNanos
         : isIdle()
             || nowNanos - Math.max(activityNanos, progressNanos) < FIRST_RESPONSE_TIMEOUT_NANOS;
   }
