@@ -9,6 +9,8 @@ import io.ecstream.server.storage.RecordLog;
 import io.ecstream.server.storage.RecordLog.StoredRecord;
 import io.ecstream.server.storage.Scrubber;
 import io.ecstream.server.wire.SurveyAnswer;
+import com.google.protobuf.ByteString;
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -40,7 +42,9 @@ public final class ResultStore {
   /** The heap of a tree node, its key, a ResultEntry and a StoredRecord, also during recovery. */
   public static final int INDEX_BYTES_PER_BATCH = 256;
 
-  private final RecordLog log;
+  private static final int UNSYNCED_PER_PREFETCHED_BYTES = 8;
+
+  private final ResultReader reader;
   private final ResultWriter writer;
   private final UnreadableResults unreadableResults;
   private final Scrubber scrubber;
@@ -62,9 +66,7 @@ public final class ResultStore {
       List<StoredRecord> recoveredRecords,
       long maxUnsyncedBytes,
       long writeDelayNanos) {
-
-    this.log = log;
-
+    reader = new ResultReader(log, this::handleValue, maxUnsyncedBytes / UNSYNCED_PER_PREFETCHED_BYTES);
     unreadableResults = new UnreadableResults(log, this::tryAddRecord);
     scrubber = new Scrubber(log, this::startScrubPass);
     writer =
@@ -246,23 +248,29 @@ public final class ResultStore {
       selected.add(entry);
       selectedBytes += entry.chargedBytes;
     }
-    if (selected.isEmpty()) {
-      completion.accept(List.of());
-      return;
+    reader.readEntries(selected, completion);
+  }
+
+  /**
+   * Starts to read from disk the micro-batches from {@code offset} up to {@code endOffset} whose
+   * first offset passes {@code isNeeded}. Returns the offset at which to continue, which is lower
+   * at a gap, at results that are in memory, or at the limit on prefetched bytes.
+   */
+  long prefetchResults(long offset, long endOffset, LongPredicate isNeeded, long nowNanos) {
+    List<ResultEntry> selected = new ArrayList<>();
+    long freeBytes = reader.getFreePrefetchBytes();
+    long nextOffset = offset;
+    for (ResultEntry entry = findEntry(offset);
+        entry != null && entry.stored != null && nextOffset < endOffset && freeBytes > 0;
+        entry = entries.get(nextOffset)) {
+      if (isNeeded.test(entry.firstOffset)) {
+        selected.add(entry);
+        freeBytes -= entry.chargedBytes;
+      }
+      nextOffset = entry.endOffset;
     }
-    @Nullable ResultBatch[] batches = new ResultBatch[selected.size()];
-    int[] remainingCount = {batches.length};
-    for (int index = 0; index < batches.length; index++) {
-      int batchIndex = index;
-      readEntry(
-          selected.get(index),
-          batch -> {
-            batches[batchIndex] = batch;
-            if (--remainingCount[0] == 0) {
-              completion.accept(Arrays.stream(batches).takeWhile(Objects::nonNull).toList());
-            }
-          });
-    }
+    reader.prefetchEntries(selected, nowNanos);
+    return nextOffset;
   }
 
   /** Releases what lies below {@code newRetainedOffset}, and writes what is due. */
@@ -272,6 +280,7 @@ public final class ResultStore {
       writer.releaseEntry(entries.pollFirstEntry().getValue());
     }
     unreadableResults.poll(retainedOffset, nowNanos);
+    reader.poll(nowNanos);
     writer.writeDueEntries(nowNanos);
     scrubber.poll(nowNanos);
   }
@@ -287,7 +296,7 @@ public final class ResultStore {
         .<Scrubber.Target>mapMulti(
             (entry, targets) -> {
               if (entry.stored != null) {
-                targets.accept(new Scrubber.Target(entry.stored, () -> readEntry(entry, _ -> {})));
+                targets.accept(new Scrubber.Target(entry.stored, () -> reader.verifyEntry(entry)));
               }
             })
         .iterator();
@@ -318,28 +327,21 @@ public final class ResultStore {
     return true;
   }
 
-  private void readEntry(ResultEntry entry, Consumer<@Nullable ResultBatch> completion) {
-    if (entry.stored == null) {
-      completion.accept(entry.unsynced);
-      return;
+  /** Removes {@code entry} if it is unreadable, and rewrites it if the next start may miss it. */
+  private @Nullable ResultBatch handleValue(ResultEntry entry, Optional<ByteString> value) {
+    if (value.isEmpty() && entry.stored != null) {
+      unreadableResults.addRecord(entry.firstOffset, entry.endOffset, entry.stored);
+      entries.remove(entry.firstOffset);
+      entry.stored = null;
+      completeOffset = Math.min(completeOffset, entry.firstOffset);
+      syncedOffset = Math.min(syncedOffset, entry.firstOffset);
     }
-    log.read(
-        entry.stored,
-        value -> {
-          if (value.isEmpty() && entry.stored != null) {
-            unreadableResults.addRecord(entry.firstOffset, entry.endOffset, entry.stored);
-            entries.remove(entry.firstOffset);
-            entry.stored = null;
-            completeOffset = Math.min(completeOffset, entry.firstOffset);
-            syncedOffset = Math.min(syncedOffset, entry.firstOffset);
-          }
-          ResultBatch batch =
-              value.isEmpty() ? null : Protobufs.parseMessage(ResultBatch.parser(), value.get());
-          if (batch != null && entry.stored != null && !entry.stored.isRecoverable()) {
-            rewriteEntry(entry, entry.stored, batch);
-          }
-          completion.accept(batch);
-        });
+    ResultBatch batch =
+        value.isEmpty() ? null : Protobufs.parseMessage(ResultBatch.parser(), value.get());
+    if (batch != null && entry.stored != null && !entry.stored.isRecoverable()) {
+      rewriteEntry(entry, entry.stored, batch);
+    }
+    return batch;
   }
 
   /** Without memory for {@code batch}, the entry stays readable, and a later read rewrites it. */

@@ -26,6 +26,7 @@ final class SubscriberFeeds {
   private static final class Feed {
     final SubscriptionReader reader;
     final Stripe stripe;
+    final ReadAhead readAhead;
     final ResponseEncoder encoder;
     final boolean isNoticesOnly;
     final PairAnnouncer.Call pairs;
@@ -49,6 +50,7 @@ final class SubscriberFeeds {
       this.pairs = pairs;
       this.reader = reader;
       stripe = Stripe.fromRequest(request);
+      readAhead = new ReadAhead(stripe);
       encoder = new ResponseEncoder(request);
       isNoticesOnly = request.getNoticesOnly();
       this.nextOffset = nextOffset;
@@ -156,6 +158,7 @@ final class SubscriberFeeds {
         return;
       }
       feed.isReading = true;
+      feed.readAhead.prefetchResults(store, feed.nextOffset, environment.getNanoTime());
       store.readResults(
           feed.nextOffset,
           Math.min(readEndOffset, feed.stripe.findBlockEnd(feed.nextOffset)),

@@ -30,6 +30,9 @@ public interface RecordLog {
     boolean isRecoverable();
   }
 
+  /** The arguments of {@link #read}. */
+  record Read(StoredRecord record, Consumer<Optional<ByteString>> completion) {}
+
   /**
    * Returns, once, every intact record found at start-up, all of them synced. Released records may
    * be among them, and a key may occur more than once.
@@ -51,6 +54,11 @@ public interface RecordLog {
    *     succeed, so release the record only after its replacement is synced.
    */
   void read(StoredRecord record, Consumer<Optional<ByteString>> completion);
+
+  /** Like {@link #read} for each element, but cheaper if they are in the order of their appends. */
+  default void readAll(List<Read> reads) {
+    reads.forEach(read -> read(read.record(), read.completion()));
+  }
 
   /** Allows the space of {@code record} to be reused. Called at most once per record. */
   void release(StoredRecord record);

@@ -54,10 +54,16 @@ final class SegmentRecord implements StoredRecord {
     isReleased = true;
   }
 
-  /** Reads and verifies the value. Blocks. */
-  ByteString readValue(Disk disk) throws IOException {
-    int recordBytes = SegmentFormat.computeRecordBytes(key.size(), valueBytes);
-    ByteString bytes = disk.read(segment.fileName, position, recordBytes);
+  int getPosition() {
+    return position;
+  }
+
+  int getEndPosition() {
+    return position + SegmentFormat.computeRecordBytes(key.size(), valueBytes);
+  }
+
+  /** Verifies and returns the value. {@code bytes} were read from {@link #getPosition} on. */
+  ByteString decodeValue(ByteString bytes) throws IOException {
     return SegmentFormat.decodeRecord(bytes, generation, position)
         .orElseThrow(() -> new IOException("Checksum mismatch in the " + this))
         .value();

@@ -31,22 +31,12 @@ final class SegmentedLog implements RecordLog {
   /** A smaller queue waits for the end of the current task, which may append more. */
   private static final int MIN_IMMEDIATE_WRITE_BYTES = 128 << 10;
 
-  /**
-   * Bounds the threads and direct buffers that reads occupy. A saturated disk serves in proportion
-   * to the bytes in flight, so reads must match the writes, or a backlog would starve its own
-   * replay.
-   */
-  private static final int MAX_CONCURRENT_READS = 64;
-
   private record Append(
       ByteString key, ByteString value, Consumer<Optional<StoredRecord>> completion) {
     int getRecordBytes() {
       return SegmentFormat.computeRecordBytes(key.size(), value.size());
     }
   }
-
-  private record Read(
-      SegmentRecord record, Segment segment, Consumer<Optional<ByteString>> completion) {}
 
   private enum WriteOutcome {
     SYNCED,
@@ -59,9 +49,8 @@ final class SegmentedLog implements RecordLog {
   private final int minConcurrentWriteBytes;
   private final DiskExecutor executor;
   private final SegmentPool pool;
-  private final HeaderRepair headerRepair;
+  private final ReadQueue readQueue;
   private final Deque<Append> queuedAppends = new ArrayDeque<>();
-  private final Deque<Read> queuedReads = new ArrayDeque<>();
 
   /** Open segments with no write in progress, most recently written first. */
   private final Deque<Segment> idleSegments = new ArrayDeque<>();
@@ -69,7 +58,6 @@ final class SegmentedLog implements RecordLog {
   private List<StoredRecord> recoveredRecords;
   private long queuedBytes;
   private int runningWriteCount;
-  private int runningReadCount;
   private long backoffEndNanos;
 
   /** Recovers the log. Blocks. */
@@ -79,7 +67,7 @@ final class SegmentedLog implements RecordLog {
     minConcurrentWriteBytes = Math.min(MIN_CONCURRENT_WRITE_BYTES, layout.segmentBytes() / 8);
     executor = new DiskExecutor(environment, disk, layout.name());
     pool = new SegmentPool(environment, executor, layout);
-    headerRepair = new HeaderRepair(environment, executor, pool, this::trySealSegment);
+    readQueue = new ReadQueue(executor, pool, new HeaderRepair(environment, executor, pool, this::trySealSegment));
     recoveredRecords = List.copyOf(pool.recoverRecords(disk));
     backoffEndNanos = environment.getNanoTime();
   }
@@ -112,12 +100,12 @@ final class SegmentedLog implements RecordLog {
 
   @Override
   public void read(StoredRecord record, Consumer<Optional<ByteString>> completion) {
-    SegmentRecord segmentRecord = (SegmentRecord) record;
-    Segment segment = segmentRecord.getSegment();
-    segment.referenceCount++;
-    queuedReads.add(new Read(segmentRecord, segment, completion));
-    startReads();
-    headerRepair.verifyHeaderIfDue(segment, segmentRecord.getGeneration());
+    readAll(List.of(new Read(record, completion)));
+  }
+
+  @Override
+  public void readAll(List<Read> reads) {
+    readQueue.addReads(reads);
   }
 
   @Override
@@ -241,22 +229,6 @@ final class SegmentedLog implements RecordLog {
               ? Optional.of(new SegmentRecord(segment, frames.get(i)))
               : Optional.empty();
       appends.get(i).completion().accept(record);
-    }
-  }
-
-  private void startReads() {
-    while (!queuedReads.isEmpty() && runningReadCount < MAX_CONCURRENT_READS) {
-      Read read = queuedReads.remove();
-      runningReadCount++;
-      executor.submit(
-          read.record()::readValue,
-          value -> {
-            runningReadCount--;
-            read.segment().hasFailedRead |= value.isEmpty();
-            pool.removeReference(read.segment());
-            startReads();
-            read.completion().accept(value);
-          });
     }
   }
 }

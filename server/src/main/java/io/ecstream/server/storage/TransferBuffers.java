@@ -34,8 +34,10 @@ final class TransferBuffers {
 
   static final TransferBuffers FOR_WRITES = new TransferBuffers(HUGE_PAGE_BYTES);
 
-  /** Smaller, because a read is usually one record, and many run at once. */
-  static final TransferBuffers FOR_READS = new TransferBuffers(256 << 10);
+  /** Smaller, because many reads run at once. */
+  static final int READ_BUFFER_BYTES = 256 << 10;
+
+  static final TransferBuffers FOR_READS = new TransferBuffers(READ_BUFFER_BYTES);
 
   private final int bufferBytes;
   private final Deque<ByteBuffer> idleBuffers = new ConcurrentLinkedDeque<>();

@@ -123,7 +123,17 @@ final class LogTracker<K> {
 
     @Override
     public void read(StoredRecord record, Consumer<Optional<ByteString>> completion) {
-      log.read(
+      readAll(List.of(new Read(record, completion)));
+    }
+
+    @Override
+    public void readAll(List<Read> reads) {
+      log.readAll(reads.stream().map(this::trackRead).toList());
+    }
+
+    private Read trackRead(Read read) {
+      StoredRecord record = read.record();
+      return new Read(
           record,
           value -> {
             if (value.isPresent() && readabilityByRecord.replace(record, false, true)) {
@@ -134,7 +144,7 @@ final class LogTracker<K> {
                 lostKeys.add(key);
               }
             }
-            completion.accept(value);
+            read.completion().accept(value);
           });
     }
 

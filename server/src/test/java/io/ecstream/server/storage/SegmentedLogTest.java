@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.server.simulation.SimulatedDisk;
+import io.ecstream.server.storage.RecordLog.Read;
 import io.ecstream.server.storage.RecordLog.StoredRecord;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
@@ -143,6 +144,43 @@ final class SegmentedLogTest {
     disk.flipBit(FIRST_FILE, 0);
     disk.flipBit(FIRST_FILE, Byte.SIZE * Disk.BLOCK_BYTES / 2);
     assertThat(new StorageHarness(disk, 2).takeRecoveredKeys()).containsExactly("key");
+  }
+
+  @Test
+  void readsAdjacentRecordsWithOneOperation() {
+    List<StoredRecord> records = appendThreeRecords();
+    List<Long> completionTimes = new ArrayList<>();
+
+    harness.log.readAll(
+        records.stream()
+            .map(record -> new Read(record, _ -> completionTimes.add(harness.process.getNanoTime())))
+            .toList());
+    harness.scheduler.runFor(Duration.ofMillis(50));
+
+    assertThat(completionTimes).hasSize(3).containsOnly(completionTimes.getFirst());
+  }
+
+  @Test
+  void readsTheRecordsBesideADamagedOne() throws IOException {
+    List<StoredRecord> records = appendThreeRecords();
+    disk.flipBit(FIRST_FILE, Byte.SIZE * (2 * Disk.BLOCK_BYTES + 500));
+    Map<StoredRecord, Optional<ByteString>> values = new HashMap<>();
+
+    harness.log.readAll(
+        records.stream()
+            .map(record -> new Read(record, value -> values.put(record, value)))
+            .toList());
+    harness.scheduler.runFor(Duration.ofMillis(50));
+
+    assertThat(records.stream().map(values::get))
+        .containsExactly(
+            Optional.of(createValue(0, 1000)), Optional.empty(), Optional.of(createValue(2, 1000)));
+  }
+
+  private List<StoredRecord> appendThreeRecords() {
+    return IntStream.range(0, 3)
+        .mapToObj(index -> harness.append("key-" + index, createValue(index, 1000)))
+        .toList();
   }
 
   @Test

@@ -1,0 +1,67 @@
+package io.ecstream.server.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ecstream.protocol.v1.ResultBatch;
+import io.ecstream.protocol.v1.SubscribeRequest;
+import io.ecstream.protocol.v1.SubscribeResponse;
+import io.ecstream.server.sink.ClientConnection;
+import io.ecstream.server.sink.SinkRole;
+import io.grpc.Status;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The latency of a sink's disk does not limit the rate at which a subscriber catches up (P9). */
+final class LaggingSubscriberTest {
+  private static final int INPUT_MILLIS = 4_000;
+  private static final int STRIPE_COUNT = 2;
+
+  /** With one read at a time, the stripes would need longer than the input took. */
+  private static final int STRIPE_WIDTH = 16;
+
+  private static final long DISK_DELAY_NANOS = 25_000_000;
+
+  @Test
+  void readsABacklogFromASlowDiskFasterThanItArrived() {
+    ScriptedRun run = new ScriptedRun(1, ScriptedRun.createNodes(2), 5_000_000);
+    run.subscriber.setReading(false);
+    long firstOffset = run.getOrder().getNextOffset();
+    run.runForMillis(INPUT_MILLIS);
+    run.finishInput();
+    run.runForMillis(1_000);
+    SimulatedNode sink = run.cluster.getNode("sink-0");
+    sink.findInstance().orElseThrow().process().setDiskDelayNanos(DISK_DELAY_NANOS);
+    long eventCount = run.getOrder().getNextOffset() - firstOffset;
+    assertThat(eventCount / STRIPE_COUNT / STRIPE_WIDTH * DISK_DELAY_NANOS)
+        .isGreaterThan(INPUT_MILLIS * 1_000_000L);
+
+    List<ResultBatch> batches = new ArrayList<>();
+    List<Status> closeStatuses = new ArrayList<>();
+    for (int index = 0; index < STRIPE_COUNT; index++) {
+      SubscribeRequest request =
+          SubscribeRequest.newBuilder()
+              .setSubscription("default")
+              .setFirstOffset(firstOffset)
+              .setStripeCount(STRIPE_COUNT)
+              .setStripeIndex(index)
+              .setStripeWidth(STRIPE_WIDTH)
+              .build();
+      ClientCall<SubscribeResponse> call =
+          new ClientCall<>(
+              run.cluster,
+              sink,
+              response -> batches.addAll(response.getBatchesList()),
+              closeStatuses::add);
+      call.sendToServer(
+          SinkRole.class,
+          role -> role.getSubscriberRequests().subscribe(request, new ClientConnection(), call));
+    }
+    run.runForMillis(INPUT_MILLIS / 4);
+
+    assertThat(closeStatuses).isEmpty();
+    assertThat(batches)
+        .containsExactlyInAnyOrderElementsOf(
+            run.cluster.history.getExpectedResults().getResultsFrom(firstOffset));
+  }
+}
