@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * holder also trains on it. A sink may request what has not arrived.
  */
 final class DispatchPlanner {
+  private static final int MAX_COUNTED_BATCHES = 16_384;
+
   private record ServedAttempt(int attempt, long timeNanos) {}
 
   private record DeferredRequest(String sinkId, DispatchRequest request, long firstBatch) {}
@@ -119,8 +121,10 @@ final class DispatchPlanner {
     serveDeferredRequest(nowNanos);
     BatchOrder order = replica.getState().getOrder();
     if (seenEndBatch < order.getNextBatch()) {
-      // The first entries after a start are a backlog, and say nothing about the rate.
-      if (seenEndBatch > 0 && seenEndBatch >= order.getCheckpoint().getNextBatch()) {
+      // The entries after a start or a long pause are a backlog, and say nothing about the rate.
+      if (seenEndBatch > 0
+          && seenEndBatch >= order.getCheckpoint().getNextBatch()
+          && order.getNextBatch() - seenEndBatch <= MAX_COUNTED_BATCHES) {
         loader.recordCommits(
             LongStream.range(seenEndBatch, order.getNextBatch())
                 .mapToObj(order::getBatch)

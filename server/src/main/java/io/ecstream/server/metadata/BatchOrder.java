@@ -28,8 +28,11 @@ public final class BatchOrder {
    */
   public static final int MAX_RETAINED_SPANS = 100_000;
 
-  /** A micro-batch takes 16 bytes of its span. */
-  static final int MAX_RETAINED_BATCHES = 1_000_000;
+  /**
+   * A micro-batch takes 8 bytes of its span. The largest default heap of a sink can index the
+   * results of this many.
+   */
+  static final int MAX_RETAINED_BATCHES = 3_000_000;
 
   /** Twice the micro-batches that can be in flight. */
   private static final int CACHED_BATCH_COUNT = 2048;
@@ -128,7 +131,7 @@ public final class BatchOrder {
     return Math.toIntExact(getNextBatch() - checkpoint.getNextBatch());
   }
 
-  int getSpanCount() {
+  public int getSpanCount() {
     return spans.size();
   }
 
@@ -180,9 +183,14 @@ public final class BatchOrder {
     return batch;
   }
 
-  /** Appends a micro-batch of consecutive rows to the run of the last entry. */
-  void extendLastRun(int firstRow, int eventCount, int labelledCount, int resultBytes) {
-    spans.getLast().appendBatch(firstRow, eventCount, isFrozen() ? 0 : labelledCount, resultBytes);
+  /**
+   * Appends a micro-batch of consecutive rows to the span of the last entry, which is of the same
+   * run. Returns false if it needs {@link #appendBatch} instead.
+   */
+  boolean tryExtendLastSpan(int firstRow, int eventCount, int labelledCount, long resultBytes) {
+    return spans
+        .getLast()
+        .tryAppendBatch(firstRow, eventCount, isFrozen() ? 0 : labelledCount, resultBytes);
   }
 
   /** Changes whole runs, since {@code end_batch} was the end of the proposer's order. */

@@ -11,23 +11,23 @@ import java.util.Arrays;
 
 /**
  * Consecutive entries of the order: a change, or micro-batches of one run, normally all of them.
- * Only the first is kept as a message. Each following one has a single row range, and differs from
- * the first in four little-endian 32-bit values, which are also its form in a snapshot:
+ * Only the first is kept as a message. Each following one has a single row range, which continues
+ * the preceding rows, and is one little-endian 64-bit value, also in a snapshot:
  *
  * <pre>
- * | first row | events of the span up to its end | labelled events | result bytes |
+ * bits  0 to 21  the events of the span up to the end of this micro-batch
+ * bits 22 to 38  its labelled events
+ * bits 39 to 63  its result bytes
  * </pre>
  */
 public final class BatchSpan {
-  private static final int FIRST_ROW_POSITION = 0;
-  private static final int END_EVENT_COUNT_POSITION = 4;
-  private static final int LABELLED_COUNT_POSITION = 8;
-  private static final int RESULT_BYTES_POSITION = 12;
-  private static final int BYTES_PER_BATCH = 16;
-  private static final int MIN_CAPACITY_BYTES = 16 * BYTES_PER_BATCH;
+  private static final int END_EVENT_COUNT_BITS = 22;
+  private static final int LABELLED_COUNT_BITS = 17;
+  private static final int RESULT_BYTES_SHIFT = END_EVENT_COUNT_BITS + LABELLED_COUNT_BITS;
+  private static final int MIN_CAPACITY_BYTES = 16 * Long.BYTES;
   private static final byte[] NO_BATCHES = {};
-  private static final VarHandle INT_VIEW =
-      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final OrderedBatch first;
 
@@ -49,7 +49,7 @@ public final class BatchSpan {
   static BatchSpan fromMessage(OrderedBatch message) {
     byte[] bytes = message.getFollowingBatches().toByteArray();
     Preconditions.checkArgument(
-        bytes.length % BYTES_PER_BATCH == 0, "following_batches has %s bytes", bytes.length);
+        bytes.length % Long.BYTES == 0, "following_batches has %s bytes", bytes.length);
     return bytes.length == 0
         ? new BatchSpan(message)
         : new BatchSpan(message.toBuilder().clearFollowingBatches().build(), bytes);
@@ -77,7 +77,7 @@ public final class BatchSpan {
   }
 
   int getBatchCount() {
-    return 1 + followingByteCount / BYTES_PER_BATCH;
+    return 1 + followingByteCount / Long.BYTES;
   }
 
   OrderedBatch createBatch(long batchNumber) {
@@ -90,27 +90,25 @@ public final class BatchSpan {
         .setBatch(batchNumber)
         .setFirstOffset(first.getFirstOffset() + countEvents(index))
         .setEventCount(eventCount)
-        .setLabelledCount(first.hasSkip() ? 0 : readValue(index, LABELLED_COUNT_POSITION))
-        .setResultBytes(readValue(index, RESULT_BYTES_POSITION))
+        .setLabelledCount(first.hasSkip() ? 0 : getLabelledCount(index))
+        .setResultBytes(getResultBytes(index))
         .clearAcceptedRows()
         .addAcceptedRows(
-            RowRange.newBuilder()
-                .setFirstRow(readValue(index, FIRST_ROW_POSITION))
-                .setRowCount(eventCount)
-                .build())
+            RowRange.newBuilder().setFirstRow(findFirstRow(index)).setRowCount(eventCount).build())
         .build();
   }
 
-  void appendBatch(int firstRow, int eventCount, int labelledCount, int resultBytes) {
-    int endEventCount = Math.addExact(countEvents(getBatchCount()), eventCount);
-    if (followingByteCount == following.length) {
-      following = Arrays.copyOf(following, Math.max(MIN_CAPACITY_BYTES, 2 * following.length));
+  /** Returns false, and changes nothing, if the micro-batch needs a span of its own. */
+  boolean tryAppendBatch(int firstRow, int eventCount, int labelledCount, long resultBytes) {
+    boolean canAppend =
+        firstRow == findFirstRow(getBatchCount())
+            && getEventCount() + eventCount < 1 << END_EVENT_COUNT_BITS
+            && labelledCount >>> LABELLED_COUNT_BITS == 0
+            && resultBytes >>> (Long.SIZE - RESULT_BYTES_SHIFT) == 0;
+    if (canAppend) {
+      appendBatch(eventCount, labelledCount, resultBytes);
     }
-    INT_VIEW.set(following, followingByteCount + FIRST_ROW_POSITION, firstRow);
-    INT_VIEW.set(following, followingByteCount + END_EVENT_COUNT_POSITION, endEventCount);
-    INT_VIEW.set(following, followingByteCount + LABELLED_COUNT_POSITION, labelledCount);
-    INT_VIEW.set(following, followingByteCount + RESULT_BYTES_POSITION, resultBytes);
-    followingByteCount += BYTES_PER_BATCH;
+    return canAppend;
   }
 
   /** Returns the entries from {@code firstBatch} up to, but excluding, {@code endBatch}. */
@@ -121,10 +119,9 @@ public final class BatchSpan {
         index < endIndex;
         index++) {
       subspan.appendBatch(
-          readValue(index, FIRST_ROW_POSITION),
           countEvents(index + 1) - countEvents(index),
-          readValue(index, LABELLED_COUNT_POSITION),
-          readValue(index, RESULT_BYTES_POSITION));
+          getLabelledCount(index),
+          getResultBytes(index));
     }
     return subspan;
   }
@@ -134,14 +131,44 @@ public final class BatchSpan {
     return new BatchSpan(newFirst, Arrays.copyOf(following, followingByteCount));
   }
 
+  private void appendBatch(int eventCount, int labelledCount, long resultBytes) {
+    long value =
+        (getEventCount() + eventCount)
+            | (long) labelledCount << END_EVENT_COUNT_BITS
+            | resultBytes << RESULT_BYTES_SHIFT;
+    if (followingByteCount == following.length) {
+      following = Arrays.copyOf(following, Math.max(MIN_CAPACITY_BYTES, 2 * following.length));
+    }
+    LONG_VIEW.set(following, followingByteCount, value);
+    followingByteCount += Long.BYTES;
+  }
+
   /** Returns the events of the first {@code batchCount} entries, of which there is at least one. */
   private int countEvents(int batchCount) {
     return batchCount == 1
         ? first.getEventCount()
-        : readValue(batchCount - 1, END_EVENT_COUNT_POSITION);
+        : (int) readValue(batchCount - 1) & ((1 << END_EVENT_COUNT_BITS) - 1);
   }
 
-  private int readValue(int batchIndex, int valuePosition) {
-    return (int) INT_VIEW.get(following, (batchIndex - 1) * BYTES_PER_BATCH + valuePosition);
+  /** A first entry that has a following one lists its rows, since it lacks some of the record's. */
+  private int findFirstRow(int batchIndex) {
+    RowRange rows = first.getAcceptedRowsList().getLast();
+    return rows.getFirstRow()
+        + rows.getRowCount()
+        + countEvents(batchIndex)
+        - first.getEventCount();
+  }
+
+  private int getLabelledCount(int batchIndex) {
+    return (int) (readValue(batchIndex) >>> END_EVENT_COUNT_BITS)
+        & ((1 << LABELLED_COUNT_BITS) - 1);
+  }
+
+  private long getResultBytes(int batchIndex) {
+    return readValue(batchIndex) >>> RESULT_BYTES_SHIFT;
+  }
+
+  private long readValue(int batchIndex) {
+    return (long) LONG_VIEW.get(following, (batchIndex - 1) * Long.BYTES);
   }
 }

@@ -123,15 +123,11 @@ final class RunCommit {
         .chargeBatch(
             order.getNextOffset(), batchRanges, command.getRecord().getPayloadBytes(), rowCount);
     // The number of spans is limited, so each micro-batch of an earlier version must start one.
-    if (isRecordCharged
-        && batchRows.size() == 1
-        && state.getClusterVersion() >= ClusterVersion.V5) {
-      order.extendLastRun(
-          batchRows.getFirst().getFirstRow(),
-          eventCount,
-          labelledCount,
-          Math.toIntExact(resultBytes));
-    } else {
+    boolean mayExtendSpan =
+        isRecordCharged && batchRows.size() == 1 && state.getClusterVersion() >= ClusterVersion.V5;
+    if (!mayExtendSpan
+        || !order.tryExtendLastSpan(
+            batchRows.getFirst().getFirstRow(), eventCount, labelledCount, resultBytes)) {
       order.appendBatch(createEntry());
     }
     state.getSubscriptions().addResults(eventCount, resultBytes, limits.getResultSpanBytes());

@@ -13,7 +13,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the entries of a {@link ResultStore}: from memory, from an earlier prefetch or from disk. */
+/**
+ * Reads the entries of a {@link ResultStore}: from memory, from an earlier prefetch or from disk.
+ */
 final class ResultReader {
   /** Frees the memory of a subscriber that has stopped reading. */
   private static final long PREFETCH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);

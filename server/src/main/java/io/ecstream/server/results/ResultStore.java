@@ -1,5 +1,6 @@
 package io.ecstream.server.results;
 
+import com.google.protobuf.ByteString;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.OffsetRange;
 import io.ecstream.protocol.v1.ResultBatch;
@@ -9,14 +10,12 @@ import io.ecstream.server.storage.RecordLog;
 import io.ecstream.server.storage.RecordLog.StoredRecord;
 import io.ecstream.server.storage.Scrubber;
 import io.ecstream.server.wire.SurveyAnswer;
-import com.google.protobuf.ByteString;
-import java.util.Optional;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -66,7 +65,8 @@ public final class ResultStore {
       List<StoredRecord> recoveredRecords,
       long maxUnsyncedBytes,
       long writeDelayNanos) {
-    reader = new ResultReader(log, this::handleValue, maxUnsyncedBytes / UNSYNCED_PER_PREFETCHED_BYTES);
+    reader =
+        new ResultReader(log, this::handleValue, maxUnsyncedBytes / UNSYNCED_PER_PREFETCHED_BYTES);
     unreadableResults = new UnreadableResults(log, this::tryAddRecord);
     scrubber = new Scrubber(log, this::startScrubPass);
     writer =

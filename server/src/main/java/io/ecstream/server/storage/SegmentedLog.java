@@ -67,7 +67,9 @@ final class SegmentedLog implements RecordLog {
     minConcurrentWriteBytes = Math.min(MIN_CONCURRENT_WRITE_BYTES, layout.segmentBytes() / 8);
     executor = new DiskExecutor(environment, disk, layout.name());
     pool = new SegmentPool(environment, executor, layout);
-    readQueue = new ReadQueue(executor, pool, new HeaderRepair(environment, executor, pool, this::trySealSegment));
+    readQueue =
+        new ReadQueue(
+            executor, pool, new HeaderRepair(environment, executor, pool, this::trySealSegment));
     recoveredRecords = List.copyOf(pool.recoverRecords(disk));
     backoffEndNanos = environment.getNanoTime();
   }

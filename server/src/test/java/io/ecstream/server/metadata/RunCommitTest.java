@@ -111,7 +111,7 @@ final class RunCommitTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4, 100000", "5, 1000000"})
+  @CsvSource({"4, 100000", "5, 3000000"})
   void limitsTheRetainedMicroBatches(int clusterVersion, long expectedCount) {
     MetadataDriver tested = createDriver(clusterVersion);
     for (int index = 0; index <= expectedCount / 1000; index++) {
@@ -123,7 +123,35 @@ final class RunCommitTest {
     }
 
     assertThat(tested.state.getOrder().getNextBatch()).isEqualTo(expectedCount);
-    assertThat(tested.state.toSnapshot().getSerializedSize()).isLessThan(20 << 20);
+    assertThat(tested.state.toSnapshot().getSerializedSize()).isLessThan(24 << 20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100000, 100000, 33554431, 2", "100000, 0, 33554432, 43", "131072, 131072, 0, 43"})
+  void startsAnotherSpanForValuesThatOneCannotHold(
+      int eventCount, int labelledCount, int resultBytes, int expectedSpanCount) {
+    MetadataDriver tested = createDriver(ClusterVersion.V5);
+    CommitRecord.Builder commit = createCommit(0, /* maxBatchEvents= */ eventCount);
+    for (int index = 0; index < 43; index++) {
+      commit.addRanges(
+          MetadataDriver.createRange("a", 1, (long) eventCount * index, 0).toBuilder()
+              .setEventCount(eventCount)
+              .setLabelledCount(labelledCount)
+              .setResultBytes(resultBytes));
+    }
+    tested.applyCommand(Command.newBuilder().setCommitRecord(commit));
+
+    BatchOrder order = tested.state.getOrder();
+    assertThat(order.getSpanCount()).isEqualTo(expectedSpanCount);
+    assertThat(listRetainedBatches(order))
+        .hasSize(43)
+        .allSatisfy(
+            batch -> {
+              assertThat(batch.getLabelledCount()).isEqualTo(labelledCount);
+              assertThat(batch.getResultBytes()).isEqualTo(resultBytes);
+              assertThat(batch.getAcceptedRowsList())
+                  .containsExactly(createRows(eventCount * (int) batch.getBatch(), eventCount));
+            });
   }
 
   private static MetadataDriver createDriver(int clusterVersion) {

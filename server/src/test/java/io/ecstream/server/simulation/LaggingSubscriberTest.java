@@ -18,7 +18,7 @@ final class LaggingSubscriberTest {
   private static final int STRIPE_COUNT = 2;
 
   /** With one read at a time, the stripes would need longer than the input took. */
-  private static final int STRIPE_WIDTH = 16;
+  private static final int STRIPE_WIDTH = 4;
 
   private static final long DISK_DELAY_NANOS = 25_000_000;
 

@@ -153,7 +153,8 @@ final class SegmentedLogTest {
 
     harness.log.readAll(
         records.stream()
-            .map(record -> new Read(record, _ -> completionTimes.add(harness.process.getNanoTime())))
+            .map(
+                record -> new Read(record, _ -> completionTimes.add(harness.process.getNanoTime())))
             .toList());
     harness.scheduler.runFor(Duration.ofMillis(50));
 
