@@ -20,8 +20,7 @@ final class RunBuilder {
   /** Keeps the commit, which holds every request's cursor, within the limit of a command. */
   private static final int MAX_RANGE_BYTES = 1 << 20;
 
-  /** The runs of more sources than this are as frequent, per source, as with this many. */
-  private static final int MAX_PACED_SOURCE_COUNT = 6;
+  
 
   /**
    * A flood's run interval thus reaches the refill period if polls are late a third of the time.
@@ -30,9 +29,10 @@ final class RunBuilder {
 
   private final FairQueue queue;
   private final RunSizer sizer;
+  private final RunPacer pacer;
   private final CreditBalance credit;
   private final Predicate<PendingRequest> tryDiscard;
-  private int pacedSourceCount;
+  
   private long closeNanos;
   private long arrivedBytes;
   private long uncommittedBytes;
@@ -48,15 +48,16 @@ final class RunBuilder {
       int sourceCount, CreditBalance credit, Predicate<PendingRequest> tryDiscard, long nowNanos) {
     queue = new FairQueue(nowNanos);
     sizer = new RunSizer(nowNanos);
+    pacer = new RunPacer(nowNanos);
     this.credit = credit;
     this.tryDiscard = tryDiscard;
     setSourceCount(sourceCount);
-    closeNanos = nowNanos - getIntervalNanos(true);
+    closeNanos = nowNanos - pacer.getIntervalNanos(true);
   }
 
   void setSourceCount(int sourceCount) {
-    pacedSourceCount = Math.min(sourceCount, MAX_PACED_SOURCE_COUNT);
-    credit.setPacedSourceCount(pacedSourceCount);
+    pacer.setSourceCount(sourceCount);
+    credit.setPacedSourceCount(pacer.getPacedSourceCount());
   }
 
   void addRequest(PendingRequest request) {
@@ -72,11 +73,12 @@ final class RunBuilder {
   List<List<PendingRequest>> takeRuns(long endOffset, boolean isUpdateChainBehind, long nowNanos) {
     credit.updateMeans(nowNanos);
     sizer.updateSize(nowNanos);
+    pacer.updateRate(endOffset, nowNanos);
     if (isAwaitingCredit) {
       pollDelayNanos += Math.max(0, nowNanos - pollNanos - BUSY_POLL_INTERVAL_NANOS);
     }
     pollNanos = nowNanos;
-    boolean hasIntervalElapsed = nowNanos - closeNanos >= getIntervalNanos(isUpdateChainBehind);
+    boolean hasIntervalElapsed = nowNanos - closeNanos >= pacer.getIntervalNanos(isUpdateChainBehind);
     if (queue.findFirst() == null
         || (!hasIntervalElapsed && arrivedBytes < sizer.getFullRunBytes())) {
       return List.of();
@@ -109,7 +111,7 @@ final class RunBuilder {
    * bursts lower the output of a saturated link (journal/bug-overload-without-spare-cpu.md).
    */
   private boolean isRunDeferred(long nowNanos) {
-    long intervalNanos = getIntervalNanos(false) + DEFERRAL_PER_POLL_DELAY * pollDelayNanos;
+    long intervalNanos = pacer.getLongIntervalNanos() + DEFERRAL_PER_POLL_DELAY * pollDelayNanos;
     return isAwaitingCredit
         && !isFirstRequestSparse()
         && arrivedBytes < sizer.getFullRunBytes()
@@ -165,13 +167,5 @@ final class RunBuilder {
     boolean flag = wasThrottled;
     wasThrottled = false;
     return flag;
-  }
-
-  /**
-   * All sources together close a run per interval, or per hop of an update chain that is behind.
-   */
-  private long getIntervalNanos(boolean isUpdateChainBehind) {
-    return pacedSourceCount
-        * (isUpdateChainBehind ? PlanSelector.MAX_HANDOFF_INTERVAL_NANOS : RUN_INTERVAL_NANOS);
   }
 }
