@@ -10,6 +10,7 @@ import java.util.List;
  *
  * @param processorIds piece i of each micro-batch goes to the processor at index i; empty if no
  *     pieces are sent
+ * @param isEarly whether it precedes the commit; its entries are then numbered from 0
  */
 record Dispatch(
     long id,
@@ -17,7 +18,8 @@ record Dispatch(
     Learner learner,
     Trainer trainer,
     List<String> processorIds,
-    DispatchSinks sinks) {
+    DispatchSinks sinks,
+    boolean isEarly) {
 
   int getSinkPair() {
     return entries.getFirst().getSinkPair();

@@ -36,6 +36,8 @@ final class DispatchLoader {
   private static final int READ_AHEAD_DIVISOR = 16;
 
   enum Purpose {
+    /** The dispatch precedes the commit. */
+    EARLY_DISPATCH,
     FIRST_DISPATCH,
     /** Only the models are computed and sent. */
     SECOND_TRAINER,
@@ -46,7 +48,7 @@ final class DispatchLoader {
     FOREIGN_ROWS;
 
     boolean sendsPieces() {
-      return this == FIRST_DISPATCH || this == REPAIR;
+      return this == EARLY_DISPATCH || this == FIRST_DISPATCH || this == REPAIR;
     }
   }
 
@@ -130,30 +132,80 @@ final class DispatchLoader {
     }
   }
 
+  /**
+   * Sends the predicted {@code entries} of an uncommitted run, whose job and pair must be known,
+   * and then runs {@code completion}.
+   */
+  List<Dispatch> dispatchEarly(
+      List<OrderedBatch> entries,
+      ByteString payload,
+      Trainer trainer,
+      ProcessorPool.Choice choice,
+      Runnable completion) {
+    Options options = new Options(Purpose.EARLY_DISPATCH, trainer, choice, "");
+    List<Dispatch> dispatches =
+        splitEntries(entries, _ -> true, options.purpose()).stream()
+            .map(part -> createDispatch(numberFromZero(part), options))
+            .toList();
+    int[] remainingCount = {dispatches.size()};
+    for (Dispatch dispatch : dispatches) {
+      dispatcher.sendEarlyDispatch(
+          dispatch,
+          Map.of(entries.getFirst().getRecord().getId(), payload),
+          computeLoad(dispatch.entries()).payloadBytes(),
+          () -> {
+            if (--remainingCount[0] == 0) {
+              completion.run();
+            }
+          });
+    }
+    return dispatches;
+  }
+
+  void releasePayload(RecordReference record) {
+    store.releasePayload(record);
+  }
+
+  private static List<OrderedBatch> numberFromZero(List<OrderedBatch> entries) {
+    long firstBatch = entries.getFirst().getBatch();
+    return firstBatch == 0
+        ? entries
+        : entries.stream()
+            .map(entry -> entry.toBuilder().setBatch(entry.getBatch() - firstBatch).build())
+            .toList();
+  }
+
   private void startDispatches(
       List<OrderedBatch> entries, Map<RecordId, ByteString> payloads, Options options) {
     Purpose purpose = options.purpose();
     Predicate<OrderedBatch> isLoaded = entry -> payloads.containsKey(entry.getRecord().getId());
     for (List<OrderedBatch> part : splitEntries(entries, isLoaded, purpose)) {
-      Learner learner = replica.getJobs().getLearner(part.getFirst().getJobEpoch());
-      // Only the sinks have the hashed weights, so they train whatever the plan is.
-      if (learner.hasHashedColumns() && purpose == Purpose.SECOND_TRAINER) {
-        continue;
+      if (purpose != Purpose.SECOND_TRAINER || !getLearner(part).hasHashedColumns()) {
+        dispatcher.startDispatch(
+            createDispatch(part, options), purpose, payloads, computeLoad(part).payloadBytes());
       }
-      ProcessorPool.RunLoad load = computeLoad(part);
-      Dispatch dispatch =
-          new Dispatch(
-              nextDispatchId++,
-              part,
-              learner,
-              learner.hasHashedColumns() ? Trainer.TRAINER_SINK : options.trainer(),
-              purpose.sendsPieces()
-                  ? pool.selectProcessors(load, options.choice(), environment.getNanoTime())
-                  : List.of(),
-              sinkSelector.selectSinks(
-                  part.getFirst(), purpose, options.requesterId(), environment.getNanoTime()));
-      dispatcher.startDispatch(dispatch, purpose, payloads, load.payloadBytes());
     }
+  }
+
+  private Dispatch createDispatch(List<OrderedBatch> part, Options options) {
+    Purpose purpose = options.purpose();
+    Learner learner = getLearner(part);
+    long nowNanos = environment.getNanoTime();
+    return new Dispatch(
+        nextDispatchId++,
+        part,
+        learner,
+        // Only the sinks have the hashed weights, so they train whatever the plan is.
+        learner.hasHashedColumns() ? Trainer.TRAINER_SINK : options.trainer(),
+        purpose.sendsPieces()
+            ? pool.selectProcessors(computeLoad(part), options.choice(), nowNanos)
+            : List.of(),
+        sinkSelector.selectSinks(part.getFirst(), purpose, options.requesterId(), nowNanos),
+        purpose == Purpose.EARLY_DISPATCH);
+  }
+
+  private Learner getLearner(List<OrderedBatch> part) {
+    return replica.getJobs().getLearner(part.getFirst().getJobEpoch());
   }
 
   /**

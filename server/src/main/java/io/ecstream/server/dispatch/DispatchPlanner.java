@@ -25,9 +25,9 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which micro-batches this holder dispatches. The first holder of a run sends it unasked at
- * its commit, or once it is in the window of its sink pair, and under {@code handoff} the second
- * holder also trains on it. A sink may request what has not arrived.
+ * Decides which micro-batches this holder dispatches. Unless the {@link EarlyDispatcher} has sent a
+ * run, its first holder does so unasked at its commit, or once it is in the window of its sink
+ * pair. Under {@code handoff} both holders train on it. A sink may request what has not arrived.
  */
 final class DispatchPlanner {
   private static final int MAX_COUNTED_BATCHES = 16_384;
@@ -41,6 +41,7 @@ final class DispatchPlanner {
   private final MetadataReplica replica;
   private final SinkReports reports;
   private final DispatchLoader loader;
+  private final EarlyDispatcher earlyDispatcher;
   private final BatchMemory memory;
   private final boolean isPlanAutomatic;
   private final LinkedHashMap<Long, ServedAttempt> recentAttempts = new LinkedHashMap<>();
@@ -54,12 +55,14 @@ final class DispatchPlanner {
       ClusterConfig config,
       MetadataReplica replica,
       SinkReports reports,
-      DispatchLoader loader) {
+      DispatchLoader loader,
+      EarlyDispatcher earlyDispatcher) {
     this.nodeId = nodeId;
     this.network = network;
     this.replica = replica;
     this.reports = reports;
     this.loader = loader;
+    this.earlyDispatcher = earlyDispatcher;
     memory = new BatchMemory(replica.getJobs(), config.dataPieceCount());
     isPlanAutomatic = config.settings().plan() == Plan.AUTO;
   }
@@ -139,13 +142,11 @@ final class DispatchPlanner {
 
   private void pollWindow(int sinkPair, BatchOrder order) {
     PairReports pairReports = reports.getPair(sinkPair);
-    PairWindow window =
-        windowsByPair.computeIfAbsent(sinkPair, _ -> new PairWindow(sinkPair, memory));
+    PairWindow window = windowsByPair.computeIfAbsent(sinkPair, _ -> new PairWindow(memory));
     if (!window.followReport(pairReports.getFastest(), order)) {
       return;
     }
-    ProcessorPool.Choice choice =
-        new ProcessorPool.Choice(id -> network.isConnected(id) && !pairReports.isSuspected(id), "");
+    ProcessorPool.Choice choice = pairReports.createChoice(network);
     if (loader.hasCapacity() && loader.hasProcessors(choice)) {
       dispatchEntries(window.takeNewEntries(order), sinkPair, choice);
     }
@@ -153,17 +154,24 @@ final class DispatchPlanner {
 
   private void dispatchEntries(
       List<OrderedBatch> entries, int sinkPair, ProcessorPool.Choice choice) {
+    Trainer trainer = reports.getTrainer();
     List<OrderedBatch> firstEntries = new ArrayList<>();
-    List<OrderedBatch> secondEntries = new ArrayList<>();
+    List<OrderedBatch> trainedEntries = new ArrayList<>();
     int updateCount = 0;
     for (OrderedBatch entry : entries) {
-      int holderIndex = entry.getRecord().getHolderIdsList().indexOf(nodeId);
-      if (entry.getSinkPair() == sinkPair && (holderIndex == 0 || holderIndex == 1)) {
-        (holderIndex == 0 ? firstEntries : secondEntries).add(entry);
-      }
       updateCount += entry.getLabelledCount() > 0 ? 1 : 0;
+      int holderIndex = entry.getRecord().getHolderIdsList().indexOf(nodeId);
+      if (entry.getSinkPair() != sinkPair || holderIndex < 0) {
+        continue;
+      }
+      Trainer earlyTrainer = earlyDispatcher.takeTrainer(entry.getBatch());
+      if (earlyTrainer == Trainer.TRAINER_NONE && holderIndex == 0) {
+        firstEntries.add(entry);
+      } else if (earlyTrainer == Trainer.TRAINER_HOLDER
+          || (holderIndex == 1 && trainer == Trainer.TRAINER_HOLDER)) {
+        trainedEntries.add(entry);
+      }
     }
-    Trainer trainer = reports.getTrainer();
     if (trainer == Trainer.TRAINER_PROCESSORS
         && (updateCount == 0
             || (isPlanAutomatic && updateCount > PlanSelector.MAX_PENDING_UPDATES))) {
@@ -171,9 +179,7 @@ final class DispatchPlanner {
       trainer = Trainer.TRAINER_SINK;
     }
     loader.dispatchEntries(firstEntries, new Options(Purpose.FIRST_DISPATCH, trainer, choice, ""));
-    if (trainer == Trainer.TRAINER_HOLDER) {
-      loader.dispatchEntries(
-          secondEntries, new Options(Purpose.SECOND_TRAINER, trainer, choice, ""));
-    }
+    loader.dispatchEntries(
+        trainedEntries, new Options(Purpose.SECOND_TRAINER, Trainer.TRAINER_HOLDER, choice, ""));
   }
 }

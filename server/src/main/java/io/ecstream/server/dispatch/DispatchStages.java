@@ -5,9 +5,10 @@ import io.ecstream.server.metadata.HistoryEnvironment;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.wire.NodeMessage;
+import java.util.Optional;
 
 /**
- * A holder's planner, loader and dispatcher. They hold entries and models of one segment of the
+ * A holder's planner, loader and dispatchers. They hold entries and models of one segment of the
  * history, so a skip of lost input replaces them.
  */
 public final class DispatchStages {
@@ -16,6 +17,7 @@ public final class DispatchStages {
   private final int skipCount;
   private final Dispatcher dispatcher;
   private final DispatchLoader loader;
+  private final EarlyDispatcher earlyDispatcher;
   private final DispatchPlanner planner;
 
   /** {@code nodeEnvironment} must not add the history position to messages itself. */
@@ -31,6 +33,7 @@ public final class DispatchStages {
     dispatcher =
         new Dispatcher(environment, config, replica.getJobs(), () -> replica.getState().getOrder());
     loader = new DispatchLoader(environment, config, replica, store, sinkReports, dispatcher);
+    earlyDispatcher = new EarlyDispatcher(environment, config, replica, sinkReports, loader);
     planner =
         new DispatchPlanner(
             environment.getNodeId(),
@@ -38,7 +41,8 @@ public final class DispatchStages {
             config,
             replica,
             sinkReports,
-            loader);
+            loader,
+            earlyDispatcher);
   }
 
   /** Returns the number of skips of lost input that preceded these stages. */
@@ -48,6 +52,15 @@ public final class DispatchStages {
 
   public void replaceConfig(ClusterConfig config) {
     loader.replaceConfig(config);
+    earlyDispatcher.replaceConfig(config);
+  }
+
+  /**
+   * Dispatches {@code run} before its commit, or returns empty if it must be dispatched after that.
+   * In the first case {@code sendListener} runs later, once every message is sent.
+   */
+  public Optional<EarlyRun> tryDispatchEarly(UncommittedRun run, Runnable sendListener) {
+    return earlyDispatcher.tryDispatchRun(run, sendListener);
   }
 
   /** Returns whether at least k processors are connected. */

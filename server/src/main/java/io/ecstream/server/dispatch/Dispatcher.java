@@ -115,7 +115,7 @@ final class Dispatcher {
             manifestSender.sendManifests(dispatch, batches);
           }
           return new Content(
-              batches.stream().map(batch -> clearHashedColumns(batch, dispatch)).toList(),
+              clearHashedColumns(batches, dispatch),
               dispatch.trainer() == Trainer.TRAINER_HOLDER
                   ? DispatchEncoder.createTrainingRun(dispatch, batches)
                   : null);
@@ -126,11 +126,30 @@ final class Dispatcher {
         });
   }
 
-  private static LoadedBatch clearHashedColumns(LoadedBatch batch, Dispatch dispatch) {
-    return new LoadedBatch(
-        batch.entry(),
-        batch.resultColumns(),
-        HashedRows.clearHashedColumns(batch.rows(), dispatch.learner()));
+  /** Sends the manifests and the pieces of an early dispatch, and then runs {@code completion}. */
+  void sendEarlyDispatch(
+      Dispatch dispatch, Map<RecordId, ByteString> payloads, long byteCount, Runnable completion) {
+    compute(
+        byteCount,
+        () -> {
+          List<LoadedBatch> batches = encoder.loadBatches(dispatch, payloads);
+          manifestSender.sendManifests(dispatch, batches);
+          encoder.sendPieces(dispatch, clearHashedColumns(batches, dispatch), List.of());
+          return dispatch;
+        },
+        _ -> completion.run());
+  }
+
+  private static List<LoadedBatch> clearHashedColumns(
+      List<LoadedBatch> batches, Dispatch dispatch) {
+    return batches.stream()
+        .map(
+            batch ->
+                new LoadedBatch(
+                    batch.entry(),
+                    batch.resultColumns(),
+                    HashedRows.clearHashedColumns(batch.rows(), dispatch.learner())))
+        .toList();
   }
 
   /** Takes the answer of the first sink. */

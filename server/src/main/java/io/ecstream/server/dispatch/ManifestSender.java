@@ -1,6 +1,7 @@
 package io.ecstream.server.dispatch;
 
 import io.ecstream.server.dispatch.DispatchEncoder.LoadedBatch;
+import io.ecstream.server.metadata.EarlyBindings;
 import io.ecstream.server.payload.HashedRows;
 import io.ecstream.server.runtime.Network;
 import io.ecstream.server.wire.Manifest;
@@ -64,6 +65,9 @@ final class ManifestSender {
       Dispatch dispatch, List<LoadedBatch> batches, Map<Long, PackedRows> rowsByBatch, Part part) {
     Manifests.Builder manifests =
         Manifests.newBuilder().setDispatchId(dispatch.id()).setTrainer(dispatch.trainer());
+    if (dispatch.isEarly()) {
+      manifests.setEarlyBinding(EarlyBindings.createBinding(dispatch.entries()));
+    }
     if (part.hasEvents()) {
       manifests.addAllProcessorIds(dispatch.processorIds());
     }

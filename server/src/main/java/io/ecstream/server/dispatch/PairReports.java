@@ -3,6 +3,7 @@ package io.ecstream.server.dispatch;
 import static io.ecstream.server.runtime.Timeouts.SINK_PROGRESS_TIMEOUT_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.ecstream.server.runtime.Network;
 import io.ecstream.server.wire.SinkProgress;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -61,6 +62,11 @@ final class PairReports {
   @Nullable SinkProgress findCurrent(String sinkId, long nowNanos) {
     Report report = reports.get(sinkId);
     return report != null && isCurrent(report, nowNanos) ? report.progress() : null;
+  }
+
+  /** Returns the choice of processors for an unasked dispatch to this pair. */
+  ProcessorPool.Choice createChoice(Network network) {
+    return new ProcessorPool.Choice(id -> network.isConnected(id) && !isSuspected(id), "");
   }
 
   /** A sink with a bad link suspects every node, so the sinks that keep up must agree. */

@@ -10,7 +10,7 @@ import java.util.stream.LongStream;
 
 /** A holder's position in the window of one sink pair. */
 final class PairWindow {
-  private final int sinkPair;
+
   private final BatchMemory memory;
   private SinkProgress window = SinkProgress.getDefaultInstance();
   private long nextBatch;
@@ -18,8 +18,7 @@ final class PairWindow {
   /** The end of the order at which {@code window} was found full. */
   private long fullAtEndBatch = -1;
 
-  PairWindow(int sinkPair, BatchMemory memory) {
-    this.sinkPair = sinkPair;
+  PairWindow(BatchMemory memory) {
     this.memory = memory;
   }
 
@@ -34,18 +33,15 @@ final class PairWindow {
       window = fastest;
       fullAtEndBatch = -1;
     }
-    nextBatch = Math.max(nextBatch, getStartBatch(order));
+    nextBatch = Math.max(nextBatch, getStartBatch(window, order));
     return nextBatch < order.getNextBatch() && fullAtEndBatch != order.getNextBatch();
   }
 
   /** Returns the entries, of any pair, that have entered the window since the last call. */
   List<OrderedBatch> takeNewEntries(BatchOrder order) {
-    long endBatch = getStartBatch(order);
-    long maxEndBatch = Math.min(order.getNextBatch(), endBatch + window.getWindowBatches());
-    for (long bytes = 0; endBatch < maxEndBatch && bytes < window.getWindowBytes(); endBatch++) {
-      bytes += memory.computeWindowBytes(order.getBatch(endBatch), sinkPair);
-    }
-    endBatch = RunBoundaries.findDispatchEnd(order, getStartBatch(order), endBatch);
+    long endBatch =
+        RunBoundaries.findDispatchEnd(
+            order, getStartBatch(window, order), findEndBatch(window, order, memory));
     List<OrderedBatch> entries =
         LongStream.range(nextBatch, endBatch).mapToObj(order::getBatch).toList();
     nextBatch = Math.max(nextBatch, endBatch);
@@ -53,7 +49,22 @@ final class PairWindow {
     return entries;
   }
 
-  private long getStartBatch(BatchOrder order) {
+  /** Returns whether {@code window} is open, and reaches the end of {@code order}. */
+  static boolean containsOrder(SinkProgress window, BatchOrder order, BatchMemory memory) {
+    return window.getWindowBatches() > 0
+        && findEndBatch(window, order, memory) >= order.getNextBatch();
+  }
+
+  private static long findEndBatch(SinkProgress window, BatchOrder order, BatchMemory memory) {
+    long endBatch = getStartBatch(window, order);
+    long maxEndBatch = Math.min(order.getNextBatch(), endBatch + window.getWindowBatches());
+    for (long bytes = 0; endBatch < maxEndBatch && bytes < window.getWindowBytes(); endBatch++) {
+      bytes += memory.computeWindowBytes(order.getBatch(endBatch), window.getSinkPair());
+    }
+    return endBatch;
+  }
+
+  private static long getStartBatch(SinkProgress window, BatchOrder order) {
     return Math.max(window.getNextBatch(), order.getCheckpoint().getNextBatch());
   }
 }

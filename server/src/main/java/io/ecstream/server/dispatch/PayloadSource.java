@@ -15,4 +15,7 @@ public interface PayloadSource {
 
   /** Reads a payload into the cache, if that has room and lacks it. */
   void prefetchPayload(RecordReference reference);
+
+  /** Lets the cache evict a payload that no dispatch awaits any more. */
+  void releasePayload(RecordReference reference);
 }

@@ -31,6 +31,11 @@ public final class SinkReports {
     return getPair(sinkPair).findCurrent(sinkId, nowNanos);
   }
 
+  /** Returns whether either sink of a pair is reporting. */
+  public boolean isReporting(int sinkPair, long nowNanos) {
+    return getPair(sinkPair).isReporting(nowNanos);
+  }
+
   /** Returns the progress of the faster sink of a pair, or the largest value if neither reports. */
   public long findNextBatch(int sinkPair, long nowNanos) {
     PairReports reports = getPair(sinkPair);

@@ -7,10 +7,11 @@ import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.SinkPairState;
 import io.ecstream.server.wire.SinkProgress;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * Selects the sinks of a dispatch. The order names the pair that decodes it. The pair that trains
@@ -37,24 +38,39 @@ final class SinkSelector {
     }
     SinkPairTable pairs = getMetadata.get().getSinkPairs();
     List<String> allIds = pairs.listSinkIds();
-    List<String> decoderIds =
-        Objects.requireNonNull(pairs.findPair(first.getSinkPair())).getSinkIdsList();
+    SinkPairState decodingPair = Objects.requireNonNull(pairs.findPair(first.getSinkPair()));
+    List<String> decoderIds = decodingPair.getSinkIdsList();
     if (purpose == DispatchLoader.Purpose.TRAINING_ROWS) {
       // Every sink sums the partial gradients, so any of them may lack one.
       return new DispatchSinks(allIds, decoderIds, List.of(), allIds);
     }
-    List<String> trainerIds =
+    // An early dispatch follows whatever a sink has finished.
+    long firstBatch =
+        purpose == DispatchLoader.Purpose.EARLY_DISPATCH ? Long.MAX_VALUE : first.getBatch();
+    SinkPairState trainingPair =
         listCandidates().stream()
-            .filter(pair -> canTrain(pair.getNumber(), first, nowNanos))
+            .filter(pair -> canTrain(pair.getNumber(), firstBatch, first.getSinkPair(), nowNanos))
             .findFirst()
-            .map(pair -> List.copyOf(pair.getSinkIdsList()))
-            .orElse(decoderIds);
+            .orElse(decodingPair);
+    Set<String> rowRecipientIds = new LinkedHashSet<>(trainingPair.getSinkIdsList());
     // The cause of a repair may be the training pair, so the decoders then get the rows too.
-    List<String> rowRecipientIds =
-        purpose == DispatchLoader.Purpose.REPAIR
-            ? Stream.concat(trainerIds.stream(), decoderIds.stream()).distinct().toList()
-            : trainerIds;
-    return new DispatchSinks(allIds, decoderIds, trainerIds, rowRecipientIds);
+    if (purpose == DispatchLoader.Purpose.REPAIR) {
+      rowRecipientIds.addAll(decoderIds);
+    }
+    for (SinkPairState pair : pairs.listPairs()) {
+      if (isCutOffFrom(pair.getNumber(), trainingPair.getNumber(), nowNanos)) {
+        rowRecipientIds.addAll(pair.getSinkIdsList());
+      }
+    }
+    return new DispatchSinks(
+        allIds, decoderIds, trainingPair.getSinkIdsList(), List.copyOf(rowRecipientIds));
+  }
+
+  /** Such a pair would otherwise request the rows of each run after a timeout. */
+  private boolean isCutOffFrom(int sinkPair, int trainingPair, long nowNanos) {
+    PairReports pairReports = reports.getPair(sinkPair);
+    return pairReports.isReporting(nowNanos)
+        && pairReports.getFastest().getSilentPairsList().contains(trainingPair);
   }
 
   private List<SinkPairState> listCandidates() {
@@ -69,14 +85,14 @@ final class SinkSelector {
   }
 
   /**
-   * A pair that has finished {@code first} no longer has its models, and one that is more than its
-   * window behind the decoding pair would delay that pair.
+   * A pair that has finished {@code firstBatch} no longer has its models, and one that is more than
+   * its window behind the decoding pair would delay that pair.
    */
-  private boolean canTrain(int sinkPair, OrderedBatch first, long nowNanos) {
+  private boolean canTrain(int sinkPair, long firstBatch, int decodingPair, long nowNanos) {
     SinkProgress progress = reports.getPair(sinkPair).getFastest();
     return reports.getPair(sinkPair).isReporting(nowNanos)
-        && progress.getNextBatch() <= first.getBatch()
+        && progress.getNextBatch() <= firstBatch
         && progress.getNextBatch() + progress.getWindowBatches()
-            >= reports.getPair(first.getSinkPair()).getFastest().getNextBatch();
+            >= reports.getPair(decodingPair).getFastest().getNextBatch();
   }
 }

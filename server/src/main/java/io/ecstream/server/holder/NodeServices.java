@@ -99,9 +99,9 @@ public final class NodeServices {
     return holder;
   }
 
-  /** Returns whether labelled rows wait here for their model. */
-  public boolean isUpdateChainBehind() {
-    return stages.isUpdateChainBehind();
+  /** A skip of lost input replaces the result. */
+  public DispatchStages getDispatchStages() {
+    return stages;
   }
 
   public SinkReports getSinkReports() {

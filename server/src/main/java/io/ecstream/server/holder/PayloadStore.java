@@ -174,6 +174,14 @@ final class PayloadStore implements PayloadSource {
     }
   }
 
+  @Override
+  public void releasePayload(RecordReference reference) {
+    ByteString cached = cache.findPayload(reference.getId());
+    if (cached != null) {
+      cache.addPayload(reference.getId(), cached, false);
+    }
+  }
+
   void removeRecord(RecordId id) {
     Entry entry = entries.remove(id);
     if (entry != null) {

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The total order of micro-batches and changes, from the cluster's checkpoint on. */
@@ -43,6 +44,7 @@ public final class BatchOrder {
   private final @Nullable OrderedBatch[] cachedBatches = new OrderedBatch[CACHED_BATCH_COUNT];
 
   private final Map<RecordId, RecordReference> retainedRecords = new HashMap<>();
+  private final Map<RecordId, Long> firstBatchesByRecord = new HashMap<>();
   private Checkpoint checkpoint;
   private long chargedBytes;
   private long holderAdditionCount;
@@ -105,6 +107,15 @@ public final class BatchOrder {
   /** Returns the record if it is committed and not yet released. */
   public @Nullable RecordReference findRetainedRecord(RecordId id) {
     return retainedRecords.get(id);
+  }
+
+  /** Returns the retained micro-batches of a run. */
+  public List<OrderedBatch> listRunEntries(RecordId id) {
+    long firstBatch = firstBatchesByRecord.getOrDefault(id, getNextBatch());
+    return LongStream.range(Math.max(firstBatch, checkpoint.getNextBatch()), getNextBatch())
+        .mapToObj(this::getBatch)
+        .takeWhile(entry -> entry.getRecord().getId().equals(id))
+        .toList();
   }
 
   /** Returns a count that increases whenever the holders of a retained record change. */
@@ -245,6 +256,7 @@ public final class BatchOrder {
       OrderedBatch first = spans.get(index).getFirst();
       if (isLastOfRun(index)) {
         retainedRecords.remove(first.getRecord().getId());
+        firstBatchesByRecord.remove(first.getRecord().getId());
         chargedBytes -= BacklogCharge.computeRecordCharge(first.getRecord().getPayloadBytes());
       }
       importBytes -= countImportBytes(first);
@@ -259,6 +271,9 @@ public final class BatchOrder {
     OrderedBatch first = span.getFirst();
     importBytes += countImportBytes(first);
     rowRangeCount += first.getAcceptedRowsCount();
+    if (first.hasRecord()) {
+      firstBatchesByRecord.putIfAbsent(first.getRecord().getId(), first.getBatch());
+    }
     if (!first.hasRecord()
         || retainedRecords.put(first.getRecord().getId(), first.getRecord()) == null) {
       chargedBytes += BacklogCharge.computeRecordCharge(first.getRecord().getPayloadBytes());

@@ -9,6 +9,7 @@ import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
 import io.ecstream.protocol.v1.JobDescription;
 import io.ecstream.server.wire.JobEntry;
+import io.ecstream.server.wire.ProducerRange;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,11 @@ public final class JobCatalog {
   /** Returns whether {@code epoch}, as an unsigned number, is at most the latest epoch. */
   public boolean isCommitted(long epoch) {
     return epoch >= 0 && epoch <= getLatestEpoch();
+  }
+
+  /** Returns whether the values of {@code range} are known to be valid under the latest job. */
+  public boolean isValidationCurrent(ProducerRange range) {
+    return table.get().isValidationCurrent(range);
   }
 
   /** Returns the epoch that introduced the feature names of a committed one. Its job is kept. */

@@ -20,6 +20,7 @@ final class RunCommit {
   private final CommitRecord command;
   private final MetadataLimits limits;
   private final int sinkPair;
+  private final boolean isPairNamed;
   private final int rowCount;
   private final boolean hasRemovedHolder;
   private boolean isRecordCharged;
@@ -35,7 +36,11 @@ final class RunCommit {
     this.state = state;
     this.command = command;
     this.limits = limits;
-    sinkPair = state.getSinkPairs().selectPair();
+    isPairNamed =
+        command.hasSinkPair()
+            && state.getClusterVersion() >= ClusterVersion.V5
+            && state.getSinkPairs().isPairActive(command.getSinkPair());
+    sinkPair = isPairNamed ? command.getSinkPair() : state.getSinkPairs().selectPair();
     rowCount = command.getRangesList().stream().mapToInt(ProducerRange::getEventCount).sum();
     hasRemovedHolder =
         command.getRecord().getHolderIdsList().stream().anyMatch(state.getMembers()::isRemoved);
@@ -66,7 +71,8 @@ final class RunCommit {
       firstRow += range.getEventCount();
     }
     appendBatch();
-    if (isRecordCharged) {
+    // The sources name the pairs in turn, so only the other runs need balancing.
+    if (isRecordCharged && !isPairNamed) {
       long acceptedCount = state.getOrder().getNextOffset() - firstOffset;
       state.getSinkPairs().recordEvents(sinkPair, Math.toIntExact(acceptedCount));
     }

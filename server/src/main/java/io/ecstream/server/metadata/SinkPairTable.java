@@ -87,6 +87,10 @@ public final class SinkPairTable {
     return pair.hasFirstOffset() && !pair.hasEndOffset();
   }
 
+  boolean isPairActive(int number) {
+    return surplusCounts.containsKey(number);
+  }
+
   /** Returns {@code offset}, or the end of the results of {@code pair} if that is lower. */
   public static long limitOffset(SinkPairState pair, long offset) {
     return pair.hasEndOffset() ? Math.min(offset, pair.getEndOffset()) : offset;

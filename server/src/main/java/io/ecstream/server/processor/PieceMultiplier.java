@@ -36,14 +36,15 @@ final class PieceMultiplier {
 
   private @Nullable Parameters latestParameters;
 
-  /** Appends the reply to piece {@code index}. */
-  void addReply(Pieces pieces, int index, double[] coefficients, PieceReplies.Builder replies) {
+  /** Appends the reply to piece {@code index}, which is of micro-batch {@code batch}. */
+  void addReply(
+      Pieces pieces, int index, long batch, double[] coefficients, PieceReplies.Builder replies) {
     ByteBuffer products =
         pieces.getRowCountsCount() == 0
             ? PieceProducts.computeParityProducts(
                 ByteStrings.viewArray(pieces.getContents(index)), coefficients)
             : PieceProducts.computeDataProducts(readColumns(pieces, index), coefficients);
-    PieceReply.Builder reply = PieceReply.newBuilder().setBatch(pieces.getBatches(index));
+    PieceReply.Builder reply = PieceReply.newBuilder().setBatch(batch);
     if (pieces.getLabelsCount() > 0) {
       reply.setGradient(computeGradient(pieces, index, coefficients));
     }

@@ -4,6 +4,7 @@ import io.ecstream.core.plan.Plan;
 import io.ecstream.server.wire.Manifests;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Consecutive micro-batches that a holder is expected to dispatch, or whose dispatch its manifests
@@ -22,8 +23,11 @@ final class Attempt {
 
   final long endBatch;
 
-  /** Whether the processors await each model version from the sinks. */
+  /** Whether the processors need each model version before the next can be computed. */
   final boolean isCoded;
+
+  /** The processors' number for each micro-batch of an early dispatch; otherwise empty. */
+  final Map<Long, Integer> earlyIndexes;
 
   /** Changes from coded to lookahead if a partial gradient is lost. */
   Plan plan;
@@ -36,7 +40,13 @@ final class Attempt {
   private long deliveryNanos = Long.MIN_VALUE;
 
   private Attempt(
-      String holderId, long dispatchId, List<String> processorIds, long endBatch, Plan plan) {
+      String holderId,
+      long dispatchId,
+      List<String> processorIds,
+      long endBatch,
+      Plan plan,
+      Map<Long, Integer> earlyIndexes) {
+    this.earlyIndexes = earlyIndexes;
     this.holderId = holderId;
     this.dispatchId = dispatchId;
     this.processorIds = processorIds;
@@ -47,12 +57,13 @@ final class Attempt {
 
   static Attempt expectDispatch(String holderId, List<BatchTask> tasks, Plan plan) {
     Attempt attempt =
-        new Attempt(holderId, 0, List.of(), tasks.getLast().entry.getBatch() + 1, plan);
+        new Attempt(holderId, 0, List.of(), tasks.getLast().entry.getBatch() + 1, plan, Map.of());
     attempt.tasks.addAll(tasks);
     return attempt;
   }
 
-  static Attempt fromManifests(String holderId, Manifests manifests) {
+  static Attempt fromManifests(
+      String holderId, Manifests manifests, Map<Long, Integer> earlyIndexes) {
     Plan plan =
         switch (manifests.getTrainer()) {
           case TRAINER_PROCESSORS -> Plan.CODED;
@@ -64,7 +75,8 @@ final class Attempt {
         manifests.getDispatchId(),
         manifests.getProcessorIdsList(),
         manifests.getManifestsList().getLast().getBatch() + 1,
-        plan);
+        plan,
+        earlyIndexes);
   }
 
   /** Returns false if another task of this attempt has become decodable at {@code nowNanos}. */
@@ -72,6 +84,10 @@ final class Attempt {
     boolean isFirst = deliveryNanos != nowNanos;
     deliveryNanos = nowNanos;
     return isFirst;
+  }
+
+  boolean isEarly() {
+    return !earlyIndexes.isEmpty();
   }
 
   boolean hasManifests() {

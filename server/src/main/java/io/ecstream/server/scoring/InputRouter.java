@@ -3,6 +3,7 @@ package io.ecstream.server.scoring;
 import com.google.protobuf.ByteString;
 import io.ecstream.core.coding.ErasureCode;
 import io.ecstream.core.plan.PlanSelector;
+import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.wire.Manifest;
 import io.ecstream.server.wire.Manifests;
@@ -10,6 +11,7 @@ import io.ecstream.server.wire.PieceReplies;
 import io.ecstream.server.wire.PieceReply;
 import io.ecstream.server.wire.TrainedModels;
 import java.util.Collections;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,7 @@ final class InputRouter {
   private final PlanSelector planSelector;
   private final ResultDecoder decoder;
   private final EarlyInputs earlyInputs;
+  private final UnboundManifests unboundManifests;
 
   InputRouter(
       Environment environment,
@@ -43,6 +46,8 @@ final class InputRouter {
     this.planSelector = planSelector;
     this.decoder = decoder;
     earlyInputs = new EarlyInputs(environment.getMaxQueueBytes() / 4);
+    unboundManifests =
+        new UnboundManifests(environment.getMaxQueueBytes() / 4, this::deliverManifests);
   }
 
   /** Call when {@code task} has entered the window. */
@@ -51,13 +56,27 @@ final class InputRouter {
   }
 
   void handleManifests(String holderId, Manifests manifests) {
+    if (manifests.hasEarlyBinding()) {
+      unboundManifests.addManifests(holderId, manifests, environment.getNanoTime());
+    } else {
+      deliverManifests(holderId, manifests, Map.of());
+    }
+  }
+
+  /** Delivers the manifests of the early dispatches that {@code order} has committed. */
+  void bindManifests(BatchOrder order, long nowNanos) {
+    unboundManifests.bindManifests(order, nowNanos);
+  }
+
+  private void deliverManifests(
+      String holderId, Manifests manifests, Map<Long, Integer> earlyIndexes) {
     if (manifests.getMissingBatchesCount() > 0
         && Collections.max(manifests.getMissingBatchesList()) >= window.getFirstBatch()) {
       hedgeControl.penalizeHolder(holderId, environment.getNanoTime());
     }
     Attempt attempt =
         manifests.getProcessorIdsCount() == code.getPieceCount()
-            ? Attempt.fromManifests(holderId, manifests)
+            ? Attempt.fromManifests(holderId, manifests, earlyIndexes)
             : null;
     ModelPublisher.Publication publication =
         manifests.hasTraining() ? new ModelPublisher.Publication(holderId, manifests) : null;

@@ -28,7 +28,7 @@ final class ModelPublisher {
     private final long dispatchId;
     private final TrainingAssignment assignment;
 
-    /** A sink that also decodes the dispatch sends the versions through its {@link ModelSender}. */
+    /** False where a decoding sink sends the versions, through its {@link ModelSender}. */
     private final boolean includesVersions;
 
     private final long updateCount;
@@ -38,7 +38,7 @@ final class ModelPublisher {
       this.holderId = holderId;
       dispatchId = manifests.getDispatchId();
       assignment = manifests.getTraining();
-      includesVersions = manifests.getProcessorIdsCount() == 0;
+      includesVersions = manifests.getProcessorIdsCount() == 0 && !manifests.hasEarlyBinding();
       updateCount = manifests.getManifestsList().stream().filter(Manifest::hasTrainingRows).count();
     }
   }

@@ -24,6 +24,8 @@ import java.util.Objects;
  *   <li>{@code lookahead}: all versions together, to the holder.
  *   <li>{@code handoff}: the first model, to the holders.
  * </ul>
+ *
+ * The processors of an early dispatch get all versions together, under either of the last two.
  */
 final class ModelSender {
   private final Network network;
@@ -91,6 +93,7 @@ final class ModelSender {
 
   private void sendVersions(Attempt attempt, long nowNanos) {
     VersionListBuilder versions = new VersionListBuilder();
+    ModelVersions.Builder message = ModelVersions.newBuilder().setDispatchId(attempt.dispatchId);
     boolean isNeeded = false;
     for (; attempt.versionedCount < attempt.tasks.size(); attempt.versionedCount++) {
       BatchTask task = attempt.tasks.get(attempt.versionedCount);
@@ -102,21 +105,22 @@ final class ModelSender {
         task.recordModelSent(nowNanos);
       }
       // A holder that trains has computed the versions itself.
-      if (attempt.plan != Plan.HANDOFF) {
+      if (attempt.plan != Plan.HANDOFF || attempt.isEarly()) {
         versions.addBatch(task.entry.getBatch(), model);
         isNeeded |= task.lacksInput();
       }
+      if (attempt.isEarly()) {
+        message.addEarlyIndexes(
+            Objects.requireNonNull(attempt.earlyIndexes.get(task.entry.getBatch())));
+      }
     }
     if (isNeeded) {
-      NodeMessage message =
+      NodeMessage wrapped =
           NodeMessage.newBuilder()
-              .setModelVersions(
-                  ModelVersions.newBuilder()
-                      .setDispatchId(attempt.dispatchId)
-                      .addAllVersions(versions.build()))
+              .setModelVersions(message.addAllVersions(versions.build()))
               .build();
-      (attempt.isCoded ? attempt.processorIds : List.of(attempt.holderId))
-          .forEach(nodeId -> network.send(nodeId, message));
+      (attempt.isCoded || attempt.isEarly() ? attempt.processorIds : List.of(attempt.holderId))
+          .forEach(nodeId -> network.send(nodeId, wrapped));
     }
   }
 }

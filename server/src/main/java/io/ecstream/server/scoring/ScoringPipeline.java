@@ -198,6 +198,7 @@ public final class ScoringPipeline {
         createTasks(order, nowNanos);
       }
     }
+    inputs.bindManifests(order, nowNanos);
     chain.advanceChain();
     publisher.poll();
     decoder.startWorkers();

@@ -82,6 +82,17 @@ final class OwnPair implements PairView {
     return isCurrent;
   }
 
+  /** Returns the other active pairs from which no current report has arrived. */
+  List<Integer> listSilentPairs(long nowNanos) {
+    return getMetadata().getSinkPairs().listPairs().stream()
+        .filter(SinkPairTable::isActive)
+        .map(SinkPairState::getNumber)
+        .filter(
+            number ->
+                number != getNumber() && !services.getSinkReports().isReporting(number, nowNanos))
+        .toList();
+  }
+
   @Override
   public int getNumber() {
     return pair.getNumber();

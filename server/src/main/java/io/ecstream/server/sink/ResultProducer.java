@@ -237,6 +237,7 @@ final class ResultProducer {
             .setNextBatch(checkpoint.getNextBatch())
             .setSinkPair(pair.getNumber())
             .setCreditEndOffset(pair.isActive() ? credit.getCreditEndOffset() : Long.MAX_VALUE)
+            .addAllSilentPairs(pair.listSilentPairs(nowNanos))
             .addAllSuspectedIds(peers.listSuspectedIds(nowNanos));
     if (!pair.isActive()) {
       // Without runs of its own, this sink measures no round trips.

@@ -94,6 +94,10 @@ final class PendingRecord {
     }
   }
 
+  boolean wasSentTo(int node) {
+    return sentNodes.contains(node);
+  }
+
   int getSendCount() {
     return sentNodes.size();
   }
@@ -122,10 +126,14 @@ final class PendingRecord {
             && isBetterDispatcher.test(holderIds.getLast());
     listAwaitedNodes().forEach(this::stopAwaiting);
     completion.accept(
-        RecordReference.newBuilder()
-            .setId(record.getId())
-            .setChecksum(record.getChecksum())
-            .setPayloadBytes(record.getPayload().size())
-            .addAllHolderIds(isReversed ? holderIds.reversed() : holderIds));
+        createReference().addAllHolderIds(isReversed ? holderIds.reversed() : holderIds));
+  }
+
+  /** Returns the record's reference, without its holders and row count. */
+  RecordReference.Builder createReference() {
+    return RecordReference.newBuilder()
+        .setId(record.getId())
+        .setChecksum(record.getChecksum())
+        .setPayloadBytes(record.getPayload().size());
   }
 }

@@ -88,10 +88,10 @@ final class RecordReplicator {
   }
 
   /**
-   * Starts a record. {@code completion} receives it with its two holders, or with none if it could
-   * not be synced twice.
+   * Starts a record. In a later poll, {@code completion} receives it with its two holders, or with
+   * none if it could not be synced twice.
    */
-  void replicateRecord(ByteString payload, Consumer<RecordReference.Builder> completion) {
+  PendingRecord replicateRecord(ByteString payload, Consumer<RecordReference.Builder> completion) {
     StoreRecord record =
         StoreRecord.newBuilder()
             .setId(
@@ -106,6 +106,7 @@ final class RecordReplicator {
         new PendingRecord(record, candidates, environment.getNanoTime(), completion);
     pendingRecords.put(record.getId(), pending);
     sendMissingCopies(pending, pending.startNanos);
+    return pending;
   }
 
   void handleStoreOutcome(String senderId, StoreOutcome outcome) {

@@ -1,9 +1,7 @@
 package io.ecstream.server.source;
 
 import static io.ecstream.server.runtime.Timeouts.BUSY_POLL_INTERVAL_NANOS;
-import static io.ecstream.server.runtime.Timeouts.RUN_INTERVAL_NANOS;
 
-import io.ecstream.core.plan.PlanSelector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -20,8 +18,6 @@ final class RunBuilder {
   /** Keeps the commit, which holds every request's cursor, within the limit of a command. */
   private static final int MAX_RANGE_BYTES = 1 << 20;
 
-  
-
   /**
    * A flood's run interval thus reaches the refill period if polls are late a third of the time.
    */
@@ -32,7 +28,7 @@ final class RunBuilder {
   private final RunPacer pacer;
   private final CreditBalance credit;
   private final Predicate<PendingRequest> tryDiscard;
-  
+
   private long closeNanos;
   private long arrivedBytes;
   private long uncommittedBytes;
@@ -78,7 +74,8 @@ final class RunBuilder {
       pollDelayNanos += Math.max(0, nowNanos - pollNanos - BUSY_POLL_INTERVAL_NANOS);
     }
     pollNanos = nowNanos;
-    boolean hasIntervalElapsed = nowNanos - closeNanos >= pacer.getIntervalNanos(isUpdateChainBehind);
+    boolean hasIntervalElapsed =
+        nowNanos - closeNanos >= pacer.getIntervalNanos(isUpdateChainBehind);
     if (queue.findFirst() == null
         || (!hasIntervalElapsed && arrivedBytes < sizer.getFullRunBytes())) {
       return List.of();

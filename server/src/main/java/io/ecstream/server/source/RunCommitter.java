@@ -1,7 +1,11 @@
 package io.ecstream.server.source;
 
+import com.google.common.collect.Lists;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.protocol.v1.ProduceResponse;
+import io.ecstream.server.dispatch.EarlyRun;
+import io.ecstream.server.dispatch.UncommittedRun;
+import io.ecstream.server.holder.NodeServices;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.Outcome;
 import io.ecstream.server.metadata.ProducerTable;
@@ -13,13 +17,21 @@ import io.ecstream.server.wire.Command;
 import io.ecstream.server.wire.CommitRecord;
 import io.ecstream.server.wire.LoadReport;
 import io.ecstream.server.wire.RecordReference;
+import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Takes a run through its two syncs and its commit. */
+/**
+ * Takes a run through its two syncs, its early dispatch and its commit. The proposal waits until
+ * the messages of that dispatch are sent, so that a later stall of this source delays no other's
+ * run.
+ */
 final class RunCommitter {
   /**
    * The end of a run.
@@ -32,7 +44,25 @@ final class RunCommitter {
   /** The stages of a run with more requests are timed for this many, evenly spaced. */
   private static final int MAX_TIMED_REQUESTS = 64;
 
+  private static final class UnproposedRun {
+    final List<PendingRequest> requests;
+    final Consumer<RunOutcome> completion;
+    final long startNanos;
+    Optional<EarlyRun> earlyRun = Optional.empty();
+    boolean isDispatchSent;
+
+    /** Null until the syncs have ended. */
+    RecordReference.@Nullable Builder record;
+
+    UnproposedRun(List<PendingRequest> requests, Consumer<RunOutcome> completion, long startNanos) {
+      this.requests = requests;
+      this.completion = completion;
+      this.startNanos = startNanos;
+    }
+  }
+
   private final Environment environment;
+  private final NodeServices services;
   private final MetadataReplica replica;
   private final RecordReplicator replicator;
   private final LatencyMeter meter;
@@ -40,18 +70,20 @@ final class RunCommitter {
   private final IntConsumer syncListener;
   private final StageTimers stages;
   private final int maxBatchEvents;
+  private final Queue<UnproposedRun> unproposedRuns = new ArrayDeque<>();
 
   /** {@code syncListener} gets the event count of each run whose syncs have ended. */
   RunCommitter(
       Environment environment,
       ClusterConfig config,
-      MetadataReplica replica,
+      NodeServices services,
       RecordReplicator replicator,
       LatencyMeter meter,
       Supplier<LoadReport> reports,
       IntConsumer syncListener) {
     this.environment = environment;
-    this.replica = replica;
+    this.services = services;
+    replica = services.getReplica();
     this.replicator = replicator;
     this.meter = meter;
     this.reports = reports;
@@ -60,28 +92,75 @@ final class RunCommitter {
     maxBatchEvents = config.job().getBatchEventLimit();
   }
 
-  void commitRun(PackedRun run, Consumer<RunOutcome> completion) {
-    List<PendingRequest> requests = run.requests();
+  void commitRun(PackedRun packed, Consumer<RunOutcome> completion) {
+    List<PendingRequest> requests = packed.requests();
     long startNanos = environment.getNanoTime();
     int sampleCount = Math.min(requests.size(), MAX_TIMED_REQUESTS);
     for (int sample = 0; sample < sampleCount; sample++) {
       PendingRequest request = requests.get(sample * requests.size() / sampleCount);
       stages.recordTime(Stage.QUEUE, startNanos - request.arrivalNanos());
     }
-    replicator.replicateRecord(
-        PayloadFormat.writePayload(run.segments()),
-        record -> {
-          stages.recordTime(Stage.STORE, environment.getNanoTime() - startNanos, sampleCount);
-          proposeRun(requests, record, completion);
-        });
+    UnproposedRun run = new UnproposedRun(requests, completion, startNanos);
+    unproposedRuns.add(run);
+    PendingRecord pending =
+        replicator.replicateRecord(
+            PayloadFormat.writePayload(packed.segments()),
+            record -> {
+              run.record = record.setRowCount(countRows(requests));
+              proposeReadyRuns();
+            });
+    // Another first holder would not know of the early dispatch, and would repeat it.
+    if (pending.wasSentTo(CopyCandidates.LOCAL_INDEX)) {
+      dispatchEarly(run, pending);
+    }
   }
 
-  private void proposeRun(
-      List<PendingRequest> requests,
-      RecordReference.Builder record,
-      Consumer<RunOutcome> completion) {
-    record.setRowCount(
-        requests.stream().mapToInt(request -> request.getRange().getEventCount()).sum());
+  private void dispatchEarly(UnproposedRun run, PendingRecord pending) {
+    UncommittedRun uncommitted =
+        new UncommittedRun(
+            pending.createReference().setRowCount(countRows(run.requests)).build(),
+            pending.record.getPayload(),
+            Lists.transform(run.requests, PendingRequest::getRange),
+            maxBatchEvents);
+    run.earlyRun =
+        services
+            .getDispatchStages()
+            .tryDispatchEarly(
+                uncommitted,
+                () -> {
+                  run.isDispatchSent = true;
+                  proposeReadyRuns();
+                });
+  }
+
+  private static int countRows(List<PendingRequest> requests) {
+    return requests.stream().mapToInt(request -> request.getRange().getEventCount()).sum();
+  }
+
+  /** A source must commit its records in the order in which they started. */
+  private void proposeReadyRuns() {
+    while (!unproposedRuns.isEmpty()) {
+      UnproposedRun run = unproposedRuns.element();
+      RecordReference.Builder record = run.record;
+      if (record == null || (run.earlyRun.isPresent() && !run.isDispatchSent)) {
+        return;
+      }
+      unproposedRuns.remove();
+      stages.recordTime(
+          Stage.STORE,
+          environment.getNanoTime() - run.startNanos,
+          Math.min(run.requests.size(), MAX_TIMED_REQUESTS));
+      proposeRun(run, record);
+    }
+  }
+
+  private void proposeRun(UnproposedRun run, RecordReference.Builder record) {
+    List<PendingRequest> requests = run.requests;
+    Consumer<RunOutcome> completion =
+        outcome -> {
+          run.earlyRun.ifPresent(earlyRun -> earlyRun.finishRun().run());
+          run.completion.accept(outcome);
+        };
     syncListener.accept(record.getRowCount());
     CommitRecord.Builder command =
         CommitRecord.newBuilder()
@@ -102,6 +181,7 @@ final class RunCommitter {
       completion.accept(new RunOutcome(new Outcome.RangeResponses(refusals, new BitSet()), false));
       return;
     }
+    run.earlyRun.ifPresent(earlyRun -> command.setSinkPair(earlyRun.sinkPair()));
     requests.forEach(request -> command.addRanges(request.getRange()));
     long startNanos = environment.getNanoTime();
     replica.submitCommand(

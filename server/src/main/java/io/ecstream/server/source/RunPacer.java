@@ -57,7 +57,8 @@ final class RunPacer {
     long longNanos = getLongIntervalNanos();
     long shortNanos =
         Math.min(
-            longNanos, Math.max(2 * RUN_INTERVAL_NANOS, sourceCount * MIN_INTERVAL_NANOS_PER_SOURCE));
+            longNanos,
+            Math.max(2 * RUN_INTERVAL_NANOS, sourceCount * MIN_INTERVAL_NANOS_PER_SOURCE));
     double loadFraction =
         (clusterEventsPerNano / sourceCount - LOW_EVENTS_PER_NANO)
             / (HIGH_EVENTS_PER_NANO - LOW_EVENTS_PER_NANO);

@@ -2,6 +2,7 @@ package io.ecstream.server.source;
 
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
+import io.ecstream.server.metadata.RunBoundaries;
 import io.ecstream.server.payload.PayloadFormat.Segment;
 import io.ecstream.server.payload.RequestEvents;
 import io.ecstream.server.runtime.Environment;
@@ -86,15 +87,17 @@ final class RunPacker {
    */
   private List<Segment> createSegments(List<PendingRequest> requests) {
     List<Segment> segments = new ArrayList<>();
+    for (List<PendingRequest> batch :
+        RunBoundaries.splitRequests(
+            requests, request -> request.getRange().getEventCount(), maxBatchEvents)) {
+      addSegments(batch, segments);
+    }
+    return segments;
+  }
+
+  private static void addSegments(List<PendingRequest> batch, List<Segment> segments) {
     List<RequestEvents.Unpacked> parts = new ArrayList<>();
-    int batchEventCount = 0;
-    for (PendingRequest request : requests) {
-      int eventCount = request.getRange().getEventCount();
-      if (batchEventCount + eventCount > maxBatchEvents) {
-        moveParts(parts, segments);
-        batchEventCount = 0;
-      }
-      batchEventCount += eventCount;
+    for (PendingRequest request : batch) {
       switch (request.prepared().events()) {
         case Segment segment -> {
           moveParts(parts, segments);
@@ -109,7 +112,6 @@ final class RunPacker {
       }
     }
     moveParts(parts, segments);
-    return segments;
   }
 
   /** Appends {@code parts}, if there are any, to {@code segments} as one segment. */

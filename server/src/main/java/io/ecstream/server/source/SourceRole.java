@@ -95,7 +95,7 @@ public final class SourceRole implements Role {
         new RunCommitter(
             environment,
             config,
-            replica,
+            services,
             replicator,
             latencyMeter,
             () -> weights.createReport().setWaitingCallCount(runs.countWaitingCalls()).build(),
@@ -199,7 +199,8 @@ public final class SourceRole implements Role {
     shares.poll(nowNanos);
     indexLimit.poll(nowNanos);
     replicator.poll(nowNanos);
-    runs.takeRuns(order.getNextOffset(), services.isUpdateChainBehind(), nowNanos)
+    runs.takeRuns(
+            order.getNextOffset(), services.getDispatchStages().isUpdateChainBehind(), nowNanos)
         .forEach(packer::packRun);
     latencyMeter.recordPoll(pollIntervalNanos, nowNanos);
     weights.poll(nowNanos);

@@ -16,6 +16,7 @@ import io.ecstream.server.runtime.RecordingNetwork;
 import io.ecstream.server.simulation.Scheduler;
 import io.ecstream.server.simulation.SimulatedDisk;
 import io.ecstream.server.simulation.SimulatedProcess;
+import io.ecstream.server.wire.HistoryPosition;
 import io.ecstream.server.wire.ModelVersion;
 import io.ecstream.server.wire.ModelVersions;
 import io.ecstream.server.wire.NodeMessage;
@@ -61,14 +62,7 @@ class DispatchEncoderTest {
         NodeMessage.newBuilder()
             .setModelVersions(ModelVersions.newBuilder().addVersions(version))
             .build());
-    ProcessorRole processor =
-        new ProcessorRole(
-            new SimulatedProcess(
-                PARITY_PROCESSOR_ID,
-                new Scheduler(),
-                random,
-                network,
-                new SimulatedDisk(random, 0)));
+    ProcessorRole processor = createProcessor();
 
     messages.forEach(message -> processor.handleMessage("sink-0", message));
 
@@ -76,6 +70,38 @@ class DispatchEncoderTest {
         .flatMap(message -> message.getPieceReplies().getRepliesList())
         .map(PieceReply::getBatch)
         .isEqualTo(BATCHES);
+  }
+
+  @Test
+  void processorRepliesOnceWithTheNumbersAndHistoryOfTheVersions() {
+    HistoryPosition position = HistoryPosition.newBuilder().setSegmentToken(7).build();
+    ModelVersion.Builder version =
+        ModelVersion.newBuilder()
+            .addAllBatches(List.of(1000L, 1001L))
+            .setCoefficients(drawValues(FEATURE_COUNT + 1));
+    NodeMessage versions =
+        NodeMessage.newBuilder()
+            .setModelVersions(
+                ModelVersions.newBuilder().addVersions(version).addAllEarlyIndexes(List.of(0, 2)))
+            .setHistoryPosition(position)
+            .build();
+    ProcessorRole processor = createProcessor();
+    encodeParity().forEach(message -> processor.handleMessage("source-0", message));
+
+    processor.handleMessage("sink-0", versions);
+    processor.handleMessage("sink-1", versions);
+
+    List<NodeMessage> replies = network.takeMessages("sink-0");
+    assertThat(replies).map(NodeMessage::getHistoryPosition).containsExactly(position);
+    assertThat(replies.getFirst().getPieceReplies().getRepliesList())
+        .map(PieceReply::getBatch)
+        .containsExactly(1000L, 1001L);
+  }
+
+  private ProcessorRole createProcessor() {
+    return new ProcessorRole(
+        new SimulatedProcess(
+            PARITY_PROCESSOR_ID, new Scheduler(), random, network, new SimulatedDisk(random, 0)));
   }
 
   private List<NodeMessage> encodeParity() {
@@ -109,7 +135,8 @@ class DispatchEncoderTest {
             jobs.getLearner(0),
             Trainer.TRAINER_PROCESSORS,
             IntStream.range(0, 9).mapToObj(index -> "processor-" + index).toList(),
-            new DispatchSinks(List.of("sink-0"), List.of("sink-0"), List.of(), List.of()));
+            new DispatchSinks(List.of("sink-0"), List.of("sink-0"), List.of(), List.of()),
+            /* isEarly= */ false);
     DispatchEncoder encoder = new DispatchEncoder(network, jobs, 8);
     encoder.sendPieces(
         dispatch,

@@ -49,6 +49,9 @@ final class DispatchLoaderTest {
 
     @Override
     public void prefetchPayload(RecordReference reference) {}
+
+    @Override
+    public void releasePayload(RecordReference reference) {}
   }
 
   private final Job job = Job.withDefaults(List.of(new Feature("x", 0, 1)));

@@ -270,7 +270,8 @@ final class DispatcherTest {
             jobs.getLearner(0),
             trainer,
             purpose.sendsPieces() ? List.of(PROCESSOR_ID) : List.of(),
-            new DispatchSinks(SINK_IDS, SINK_IDS, SINK_IDS, SINK_IDS)),
+            new DispatchSinks(SINK_IDS, SINK_IDS, SINK_IDS, SINK_IDS),
+            /* isEarly= */ false),
         purpose,
         Map.of(RecordId.getDefaultInstance(), payload),
         batchBytes * (endBatch - firstBatch));

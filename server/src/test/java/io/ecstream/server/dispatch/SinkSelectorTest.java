@@ -68,6 +68,15 @@ final class SinkSelectorTest {
   }
 
   @Test
+  void sendsTheRowsToAPairThatTheTrainingPairDoesNotReach() {
+    reportProgress(1, NEXT_BATCH, 0);
+    reportProgress(2, NEXT_BATCH, 1);
+
+    assertThat(selectSinks(Purpose.EARLY_DISPATCH).rowRecipientIds())
+        .containsExactly("sink-0", "sink-1", "sink-2", "sink-3");
+  }
+
+  @Test
   void passesOverARetiredPair() {
     metadata.getSinkPairsBuilder(0).setEndOffset(1);
 
@@ -124,13 +133,14 @@ final class SinkSelectorTest {
         .selectSinks(FIRST, purpose, "", nowNanos);
   }
 
-  private void reportProgress(int pair, long nextBatch) {
+  private void reportProgress(int pair, long nextBatch, Integer... silentPairs) {
     SinkProgress progress =
         SinkProgress.newBuilder()
             .setSinkPair(pair)
             .setSequence(++sequence)
             .setNextBatch(nextBatch)
             .setWindowBatches(WINDOW_BATCHES)
+            .addAllSilentPairs(List.of(silentPairs))
             .build();
     reports.recordProgress(listIds(pair).getFirst(), progress, nowNanos);
   }

@@ -25,6 +25,11 @@ final class ModelProducer {
 
     default void recordRefusal(String producerId) {}
 
+    /** Only a test that makes its own events invalid overrides this. */
+    default void recordInvalidRequest(ProduceResponse response) {
+      throw Invariant.CLIENTS_SEE_NO_ERROR.createViolation("a valid request got " + response);
+    }
+
     /**
      * An answer to an unacknowledged request, {@code latencyNanos} after that attempt. The commit
      * of a first attempt also includes the wait for credit.

@@ -201,6 +201,7 @@ final class ProduceCalls implements RequestSender.Transport<SubmittedRequest> {
           isRefused = true;
           addedNanos.clear();
         }
+        case STATUS_INVALID -> listener.recordInvalidRequest(response);
         default ->
             throw Invariant.CLIENTS_SEE_NO_ERROR.createViolation("a valid request got " + response);
       }

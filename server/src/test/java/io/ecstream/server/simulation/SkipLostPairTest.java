@@ -28,10 +28,11 @@ final class SkipLostPairTest {
         });
     run.waitUntil("a labelled micro-batch", () -> !unscored.isEmpty());
     OrderedBatch entry = unscored.getFirst();
-    for (SimulatedNode processor : run.cluster.getNodes(NodeRole.PROCESSOR)) {
-      processor.setMessageFilter(
+    for (SimulatedNode sink : run.cluster.getNodes(NodeRole.SINK)) {
+      sink.setMessageFilter(
           message ->
-              message.getPieces().getBatchesList().contains(entry.getBatch())
+              message.getPieceReplies().getRepliesList().stream()
+                      .anyMatch(reply -> reply.getBatch() == entry.getBatch())
                   ? NodeMessage.getDefaultInstance()
                   : message);
     }

@@ -6,6 +6,7 @@ import io.ecstream.config.NodeRole;
 import io.ecstream.core.plan.Plan;
 import io.ecstream.server.simulation.LoadedCluster.Figures;
 import io.ecstream.server.sink.SinkRole;
+import io.ecstream.server.wire.NodeMessage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +70,18 @@ final class TrainingPairTest {
 
     reconnectSinks.run();
     assertThat(run.measureInterval(Duration.ofSeconds(1)).finalLagMillis()).isLessThan(200);
+  }
+
+  @Test
+  void outputContinuesIfOnlyTheModelsOfTheTrainingPairAreLost() {
+    for (SimulatedNode sink : run.cluster.getNodes(NodeRole.SINK)) {
+      sink.setMessageFilter(
+          message -> message.hasTrainedModels() ? NodeMessage.getDefaultInstance() : message);
+    }
+
+    Figures figures = run.measureInterval(Duration.ofMillis(1200));
+
+    assertThat(figures.maxGapMillis()).as("%s", figures).isLessThan(1000);
   }
 
   /** Runs the cluster for an interval, and returns the sinks that have trained in it. */

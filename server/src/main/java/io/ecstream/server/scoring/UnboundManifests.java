@@ -1,0 +1,104 @@
+package io.ecstream.server.scoring;
+
+import static io.ecstream.server.runtime.Timeouts.PIECE_TIMEOUT_NANOS;
+
+import com.google.common.collect.HashBiMap;
+import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.metadata.EarlyBindings;
+import io.ecstream.server.wire.Manifest;
+import io.ecstream.server.wire.Manifests;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.NavigableMap;
+
+/**
+ * The manifests of early dispatches whose commit this sink has not applied. Each gets the numbers
+ * of its micro-batches from that commit. The oldest are dropped first, because they are of runs
+ * that the controllers have rejected, or that were released while this sink was behind.
+ */
+final class UnboundManifests {
+  private static final int MESSAGE_OVERHEAD_BYTES = 1024;
+
+  /** Takes manifests that have the numbers of their micro-batches. */
+  interface Handler {
+    /** {@code indexesByBatch} gives the index by which the processors know each micro-batch. */
+    void handleManifests(String holderId, Manifests manifests, Map<Long, Integer> indexesByBatch);
+  }
+
+  private record Arrival(String holderId, Manifests manifests, long timeNanos) {
+    long getByteCount() {
+      return (long) manifests.getSerializedSize() + MESSAGE_OVERHEAD_BYTES;
+    }
+  }
+
+  private final long maxBytes;
+  private final Handler handler;
+  private final Deque<Arrival> arrivals = new ArrayDeque<>();
+  private long byteCount;
+
+  /** The end of the order with which all arrivals were last compared, or -1. */
+  private long comparedEndBatch = -1;
+
+  UnboundManifests(long maxBytes, Handler handler) {
+    this.maxBytes = maxBytes;
+    this.handler = handler;
+  }
+
+  void addManifests(String holderId, Manifests manifests, long nowNanos) {
+    arrivals.add(new Arrival(holderId, manifests, nowNanos));
+    byteCount += arrivals.getLast().getByteCount();
+    comparedEndBatch = -1;
+    while (byteCount > maxBytes && arrivals.size() > 1) {
+      dropOldest();
+    }
+  }
+
+  /** Passes on the manifests whose runs are in {@code order}. */
+  void bindManifests(BatchOrder order, long nowNanos) {
+    while (!arrivals.isEmpty()
+        && nowNanos - arrivals.getFirst().timeNanos() > PIECE_TIMEOUT_NANOS) {
+      dropOldest();
+    }
+    if (comparedEndBatch == order.getNextBatch()) {
+      return;
+    }
+    comparedEndBatch = order.getNextBatch();
+    for (Iterator<Arrival> iterator = arrivals.iterator(); iterator.hasNext(); ) {
+      Arrival arrival = iterator.next();
+      if (order.findRetainedRecord(arrival.manifests().getEarlyBinding().getRecordId()) != null) {
+        iterator.remove();
+        byteCount -= arrival.getByteCount();
+        bindArrival(arrival, order);
+      }
+    }
+  }
+
+  private void dropOldest() {
+    byteCount -= arrivals.removeFirst().getByteCount();
+  }
+
+  private void bindArrival(Arrival arrival, BatchOrder order) {
+    NavigableMap<Long, Integer> indexesByBatch =
+        EarlyBindings.matchBatches(arrival.manifests().getEarlyBinding(), order);
+    Map<Integer, Long> batchesByIndex = HashBiMap.create(indexesByBatch).inverse();
+    Manifests.Builder bound = arrival.manifests().toBuilder().clearManifests();
+    for (Manifest manifest : arrival.manifests().getManifestsList()) {
+      Long batch = batchesByIndex.get(Math.toIntExact(manifest.getBatch()));
+      if (batch != null) {
+        bound.addManifests(manifest.toBuilder().setBatch(batch).build());
+      }
+    }
+    if (bound.getManifestsCount() == 0) {
+      return;
+    }
+    if (bound.hasTraining()) {
+      bound.setTraining(
+          bound.getTraining().toBuilder()
+              .setFirstBatch(indexesByBatch.firstKey())
+              .setEndBatch(indexesByBatch.lastKey() + 1));
+    }
+    handler.handleManifests(arrival.holderId(), bound.build(), indexesByBatch);
+  }
+}
