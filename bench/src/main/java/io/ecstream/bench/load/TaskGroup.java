@@ -3,6 +3,7 @@ package io.ecstream.bench.load;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** Named threads that end together, and whose first failure reaches the owning thread. */
@@ -14,9 +15,21 @@ public final class TaskGroup implements AutoCloseable {
 
   private final List<Thread> threads = new CopyOnWriteArrayList<>();
   private final AtomicReference<Throwable> firstFailure = new AtomicReference<>();
+  private final ThreadFactory threadFactory;
+
+  public TaskGroup() {
+    this(Thread.ofPlatform().daemon().factory());
+  }
+
+  public TaskGroup(ThreadFactory threadFactory) {
+    this.threadFactory = threadFactory;
+  }
 
   public void startTask(String name, Task task) {
-    threads.add(Thread.ofPlatform().daemon().name(name).start(() -> runTask(task)));
+    Thread thread = threadFactory.newThread(() -> runTask(task));
+    thread.setName(name);
+    thread.start();
+    threads.add(thread);
   }
 
   /** Returns whether a task still runs; throws if one has failed. */
@@ -38,6 +51,14 @@ public final class TaskGroup implements AutoCloseable {
     while (isRunning()) {
       Thread.sleep(10);
     }
+  }
+
+  /** Waits until every task has ended, and then throws if one has failed. */
+  public void joinTasks() throws ExecutionException, InterruptedException {
+    for (Thread thread : threads) {
+      thread.join();
+    }
+    throwIfFailed();
   }
 
   /** Interrupts the tasks and waits for them. */

@@ -13,6 +13,8 @@ import io.ecstream.bench.load.TaskGroup;
 import io.ecstream.bench.measure.DiskRoofline;
 import io.ecstream.bench.measure.Mark;
 import io.ecstream.bench.measure.RunClock;
+import io.ecstream.bench.subscribers.SubscriberLoad;
+import io.ecstream.bench.subscribers.SubscriberSpec;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.core.model.Job;
@@ -33,11 +35,13 @@ import org.jspecify.annotations.Nullable;
  * Runs one load against a cluster or a single process, and collects the figures.
  *
  * @param generators null sends the load from this process
+ * @param subscribers null for none beside the one that reads every result
  * @param marksFile read after the load; see {@link Mark#readMarks}
  */
 public record Benchmark(
     LoadSpec load,
     RemoteGenerators.@Nullable Spec generators,
+    @Nullable SubscriberSpec subscribers,
     @Nullable Path marksFile,
     Consumer<String> progress) {
   private static final Duration ROOFLINE_DURATION = Duration.ofSeconds(5);
@@ -48,7 +52,8 @@ public record Benchmark(
   public BenchReport measureSingleProcess(Job job) throws ExecutionException, InterruptedException {
     ResourceMonitor resources = new ResourceMonitor(/* expectsOutage= */ false);
     try (LoadTarget target = new SingleProcessTarget(job)) {
-      LoadOutcome outcome = runLocalLoad(load.createWorkload(job), target, resources);
+      LoadOutcome outcome =
+          runLocalLoad(load.createWorkload(job), target, /* subscriberLoad= */ null, resources);
       resources.takeLastSample();
       BenchReport report = createReport(outcome, job, List.of());
       resources.addFigures(report, Map.of());
@@ -137,24 +142,37 @@ public record Benchmark(
       ClusterConfig config, LoadTarget target, ResourceMonitor resources, TimedTask... timedTasks)
       throws ExecutionException, InterruptedException, IOException {
     Workload workload = load.createWorkload(config.job());
-    if (generators == null) {
-      return runLocalLoad(workload, target, resources, timedTasks);
-    }
-    try (RemoteGenerators remote =
-        RemoteGenerators.awaitGenerators(
-            generators, config.clusterId(), load, workload, progress)) {
-      LoadOutcome outcome =
-          runLoad(new LoadRun(load, workload, target, remote, progress), resources, timedTasks);
-      return outcome.withGenerators(remote.endRun());
+    try (SubscriberLoad subscriberLoad =
+        subscribers == null
+            ? null
+            : new SubscriberLoad(config, subscribers, workload, load.createSchedule())) {
+      if (subscriberLoad != null) {
+        progress.accept("opening the subscribers");
+        subscriberLoad.openSubscribers();
+      }
+      if (generators == null) {
+        return runLocalLoad(workload, target, subscriberLoad, resources, timedTasks);
+      }
+      try (RemoteGenerators remote =
+          RemoteGenerators.awaitGenerators(
+              generators, config.clusterId(), load, workload, progress)) {
+        LoadRun run = new LoadRun(load, workload, target, remote, subscriberLoad, progress);
+        return runLoad(run, resources, timedTasks).withGenerators(remote.endRun());
+      }
     }
   }
 
   private LoadOutcome runLocalLoad(
-      Workload workload, LoadTarget target, ResourceMonitor resources, TimedTask... timedTasks)
+      Workload workload,
+      LoadTarget target,
+      @Nullable SubscriberLoad subscriberLoad,
+      ResourceMonitor resources,
+      TimedTask... timedTasks)
       throws ExecutionException, InterruptedException {
     try (LoadGenerator local =
         new LocalGenerator(load, workload, target, load.selectProducers(0, 1))) {
-      return runLoad(new LoadRun(load, workload, target, local, progress), resources, timedTasks);
+      LoadRun run = new LoadRun(load, workload, target, local, subscriberLoad, progress);
+      return runLoad(run, resources, timedTasks);
     }
   }
 

@@ -6,15 +6,18 @@ import io.ecstream.bench.generator.RemoteGenerators;
 import io.ecstream.bench.load.LoadSpec;
 import io.ecstream.bench.measure.LatencyDistribution;
 import io.ecstream.bench.measure.OutputRecorder;
+import io.ecstream.bench.subscribers.SubscriberLoad;
 import io.ecstream.config.EnumNames;
 import io.ecstream.verify.check.ResultChecker;
 import io.ecstream.verify.check.Violations;
 import io.ecstream.verify.workload.EventIds;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** What the clients observed during a completed {@link LoadRun}. */
 record LoadOutcome(
@@ -26,6 +29,7 @@ record LoadOutcome(
     OutputRecorder output,
     ResultChecker checker,
     Violations violations,
+    @Nullable SubscriberLoad subscribers,
     List<RemoteGenerators.Figures> generators) {
 
   LoadOutcome withGenerators(List<RemoteGenerators.Figures> generators) {
@@ -38,6 +42,7 @@ record LoadOutcome(
         output,
         checker,
         violations,
+        subscribers,
         generators);
   }
 
@@ -74,7 +79,7 @@ record LoadOutcome(
     latencies.addAll(output.getLatencies());
     latencies.recordInfiniteLatency(producers.getRefusedCount(), missingCount);
     double seconds = output.getElapsedSeconds();
-    BenchReport report = new BenchReport(output.getTimeline(), violations.describeViolations());
+    BenchReport report = new BenchReport(output.getTimeline(), describeViolations());
     report.putFigure("events_per_second", Math.round(getEventsPerSecond()));
     report.putFigure("output_events_per_second", Math.round(getOutputEventsPerSecond()));
     report.putFigure("updates_per_second", roundFigure(output.getUpdateCount() / seconds));
@@ -108,10 +113,21 @@ record LoadOutcome(
     report.putFigure("unique_ids", spec.getIdPeriod(poolRowCount) == EventIds.UNIQUE_ID_PERIOD);
     report.putFigure("seed", spec.seed());
     report.putFigure("core_count", Runtime.getRuntime().availableProcessors());
+    if (subscribers != null) {
+      report.putFigure("subscribers", subscribers.describeFigures());
+    }
     if (!generators.isEmpty()) {
       addGeneratorFigures(report);
     }
     return report;
+  }
+
+  private List<String> describeViolations() {
+    List<String> descriptions = new ArrayList<>(violations.describeViolations());
+    if (subscribers != null) {
+      descriptions.addAll(subscribers.describeViolations());
+    }
+    return descriptions;
   }
 
   private void addGeneratorFigures(BenchReport report) {

@@ -8,6 +8,7 @@ import io.ecstream.bench.load.ResultReceiver;
 import io.ecstream.bench.load.TaskGroup;
 import io.ecstream.bench.measure.OutputRecorder;
 import io.ecstream.bench.measure.RunClock;
+import io.ecstream.bench.subscribers.SubscriberLoad;
 import io.ecstream.verify.check.Invariant;
 import io.ecstream.verify.check.ResultChecker;
 import io.ecstream.verify.check.Violations;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Offers one open-loop load to a target, and measures and checks what comes back. */
 final class LoadRun {
@@ -33,6 +35,7 @@ final class LoadRun {
   private final Workload workload;
   private final LoadTarget target;
   private final LoadGenerator generator;
+  private final @Nullable SubscriberLoad subscribers;
   private final Consumer<String> progress;
   private final SendSchedule schedule;
   private final Violations violations = new Violations();
@@ -49,11 +52,13 @@ final class LoadRun {
       Workload workload,
       LoadTarget target,
       LoadGenerator generator,
+      @Nullable SubscriberLoad subscribers,
       Consumer<String> progress) {
     this.spec = spec;
     this.workload = workload;
     this.target = target;
     this.generator = generator;
+    this.subscribers = subscribers;
     this.progress = progress;
     schedule = spec.createSchedule();
     producers = new ProducerRecorder(schedule);
@@ -81,6 +86,9 @@ final class LoadRun {
   LoadOutcome runLoad(RunClock clock, Duration stallTimeout)
       throws ExecutionException, InterruptedException {
     long endNanos;
+    if (subscribers != null) {
+      subscribers.startReading(clock);
+    }
     try (TaskGroup consumers = new TaskGroup()) {
       consumers.startTask("result-receiver", () -> receiver.receiveResults(target, clock));
       consumers.startTask("event-checker", this::checkEvents);
@@ -93,6 +101,9 @@ final class LoadRun {
       endNanos = clock.getNanos();
       receiver.requestStop();
       consumers.awaitTasks();
+    }
+    if (subscribers != null) {
+      subscribers.finishReading(stallTimeout);
     }
     for (int producer = 0; producer < spec.producerCount(); producer++) {
       checker.checkProducerTotal(
@@ -115,6 +126,7 @@ final class LoadRun {
         output,
         checker,
         violations,
+        subscribers,
         List.of());
   }
 
@@ -126,6 +138,9 @@ final class LoadRun {
           output.recordBatch(
               receipt.timeNanos(), batch.getUniqueIds(), checker.getModelVersion() > modelVersion);
           pendingChecks.addItem(new PendingCheck(receipt.timeNanos(), batch));
+          if (subscribers != null) {
+            subscribers.expectBatch(receipt.batch(), batch.getUniqueIds());
+          }
         });
     pendingChecks.markComplete();
   }

@@ -121,7 +121,8 @@ class LoadRunTest {
     Workload workload = load.createWorkload(JOB);
     try (LocalGenerator generator =
         new LocalGenerator(load, workload, target, load.selectProducers(0, 1))) {
-      LoadRun run = new LoadRun(load, workload, target, generator, _ -> {});
+      LoadRun run =
+          new LoadRun(load, workload, target, generator, /* subscribers= */ null, _ -> {});
       return run.runLoad(run.startClock(), stallTimeout).createReport();
     }
   }

@@ -65,6 +65,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Mixin private DataOptions dataOptions;
   @Mixin private FaultOptions faultOptions;
   @Mixin private GeneratorOptions generatorOptions;
+  @Mixin private SubscriberOptions subscriberOptions;
   @Mixin private TemporaryClusterOptions clusterOptions;
 
   @Option(
@@ -135,7 +136,9 @@ public final class BenchCommand implements Callable<Integer> {
       StandardOutput.writeText(JobFile.format(createJob()));
     } else if (isSingleProcess) {
       rejectOptions("--single-process", CLUSTER_OPTIONS);
-      rejectOptions("--single-process", List.of("--config", "--fault-count", "--fault-node"));
+      rejectOptions(
+          "--single-process",
+          List.of("--config", "--fault-count", "--fault-node", "--subscribers"));
       Job job = createJob();
       LoadSpec load = createLoad(job, clusterOptions.sourceCount);
       printReport(createBenchmark(load).measureSingleProcess(job));
@@ -198,7 +201,8 @@ public final class BenchCommand implements Callable<Integer> {
 
   private void generateLoad(Path file, String checkerAddress)
       throws IOException, InterruptedException, ExecutionException {
-    for (String mixinName : List.of("loadOptions", "faultOptions", "clusterOptions")) {
+    for (String mixinName :
+        List.of("loadOptions", "faultOptions", "subscriberOptions", "clusterOptions")) {
       CommandSpec mixin = Objects.requireNonNull(spec.mixins().get(mixinName));
       rejectOptions("--checker", mixin.options().stream().map(OptionSpec::longestName).toList());
     }
@@ -211,7 +215,12 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private Benchmark createBenchmark(LoadSpec load) {
-    return new Benchmark(load, generatorOptions.createSpec(), marksFile, this::printProgress);
+    return new Benchmark(
+        load,
+        generatorOptions.createSpec(),
+        subscriberOptions.createSpec(),
+        marksFile,
+        this::printProgress);
   }
 
   private Job createJob() throws IOException, InterruptedException {

@@ -100,7 +100,12 @@ public final class DemoCommand implements Callable<Integer> {
       LocalCluster cluster = temporary.getCluster();
       printProgress("Dashboard: " + cluster.getDashboardUrl());
       BenchReport report =
-          new Benchmark(load, /* generators= */ null, /* marksFile= */ null, this::printProgress)
+          new Benchmark(
+                  load,
+                  /* generators= */ null,
+                  /* subscribers= */ null,
+                  /* marksFile= */ null,
+                  this::printProgress)
               .measureLocalCluster(cluster, "default", fault);
       FigurePrinter.requireNoViolation(report.getViolations(), load.seed());
       printSummary(report.getFigures());

@@ -3,6 +3,7 @@ package io.ecstream.cli.csv;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import de.siegmar.fastcsv.writer.QuoteStrategy;
+import io.ecstream.client.Result;
 import io.ecstream.client.ResultColumns;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.EventView;
@@ -45,7 +46,11 @@ public final class ResultCsvWriter {
 
   /** Writes the first {@code rowCount} results of {@code batch}. */
   public void writeResults(ResultColumns batch, int rowCount) {
-    writeResults(batch.getMessage(), new EventView(batch.getMessage().getEvents()), 0, rowCount);
+    String batchNumber = Long.toString(batch.getBatch());
+    String modelVersion = Long.toString(batch.getModelVersion());
+    for (int row = 0; row < rowCount; row++) {
+      writeResult(batch.getResult(row), batchNumber, modelVersion);
+    }
   }
 
   /** Writes the first {@code rowCount} results of {@code batch}, whose events start at firstRow. */
@@ -54,27 +59,44 @@ public final class ResultCsvWriter {
     String batchNumber = Long.toString(batch.getBatch());
     String modelVersion = Long.toString(batch.getModelVersion());
     for (int row = firstRow; row < firstRow + rowCount; row++) {
-      CsvWriter.CsvWriterRecord record = writer.writeRecord();
-      record.writeField(Long.toString(batch.getFirstOffset() + row - firstRow));
-      record.writeField(batchNumber).writeField(modelVersion);
-      writeText(record, FormulaEscaping.escapeName(events.getStream(row)));
-      if (events.hasTextId(row)) {
-        writeText(record, FormulaEscaping.escapeId(events.formatId(row)));
-      } else {
-        record.writeField(events.formatId(row));
-      }
-      record.writeField(formatOptionalNumber(events.getLabel(row)));
-      // Since Java 19, this is the shortest decimal that parses to the same bits.
-      record.writeField(Double.toString(predictions.getDouble()));
-      if (format == ResultFormat.WITH_SERVED_PREDICTION) {
-        record.writeField(formatOptionalNumber(events.getServedPrediction(row)));
-      }
-      record.endRecord();
+      writeResult(
+          new Result(
+              batch.getFirstOffset() + row - firstRow,
+              batch.getBatch(),
+              batch.getModelVersion(),
+              events.getStream(row),
+              events.hasTextId(row) ? 0 : events.getEventId(row),
+              events.getLabel(row),
+              predictions.getDouble(),
+              events.findTextId(row),
+              events.getServedPrediction(row)),
+          batchNumber,
+          modelVersion);
     }
   }
 
   public void flush() throws IOException {
     writer.flush();
+  }
+
+  /** The caller formats the fields that a micro-batch's results share. */
+  private void writeResult(Result result, String batchNumber, String modelVersion) {
+    CsvWriter.CsvWriterRecord record = writer.writeRecord();
+    record.writeField(Long.toString(result.offset()));
+    record.writeField(batchNumber).writeField(modelVersion);
+    writeText(record, FormulaEscaping.escapeName(result.stream()));
+    if (result.textId() != null) {
+      writeText(record, FormulaEscaping.escapeId(result.formatId()));
+    } else {
+      record.writeField(result.formatId());
+    }
+    record.writeField(formatOptionalNumber(result.label()));
+    // Since Java 19, this is the shortest decimal that parses to the same bits.
+    record.writeField(Double.toString(result.prediction()));
+    if (format == ResultFormat.WITH_SERVED_PREDICTION) {
+      record.writeField(formatOptionalNumber(result.servedPrediction()));
+    }
+    record.endRecord();
   }
 
   private void writeText(CsvWriter.CsvWriterRecord record, String text) {

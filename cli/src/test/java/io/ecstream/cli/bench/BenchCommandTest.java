@@ -82,6 +82,15 @@ class BenchCommandTest {
       Path config = cluster.getCluster().getConfigFile();
       runBench("--config", config, "--fault", "pause", "--fault-node", "sink-0");
       runBench("--config", config.resolveSibling("."), "--label-share", 1);
+      assertEveryResultDelivered(runBench("--config", config, "--subscribers", 4, "--shards"));
+      assertEveryResultDelivered(
+          runBench(
+              "--config",
+              config,
+              "--subscribers=200",
+              "--slow-subscribers=1",
+              "--fault-node=sink-0",
+              "--rejoin-at=60"));
 
       JsonNode figures =
           runBenchForSeconds(
@@ -122,6 +131,11 @@ class BenchCommandTest {
     assertThat(runForFailure("bench", "--pause-all", 25)).contains("--pause-all is 25.0");
     assertThat(runCommand("bench", "--single-process", "--tls").errors())
         .contains("--tls does not apply with --single-process");
+  }
+
+  private static void assertEveryResultDelivered(JsonNode figures) {
+    assertThat(figures.at("/subscribers/checked_count")).isEqualTo(figures.get("checked_count"));
+    assertThat(figures.at("/subscribers/latency_max_ms").isNumber()).isTrue();
   }
 
   private static JsonNode runBench(Object... options) throws IOException {

@@ -5,7 +5,9 @@ import io.ecstream.protocol.v1.HistoryToken;
 import io.ecstream.protocol.v1.ResultsGrpc;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.grpc.Status;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
@@ -13,35 +15,57 @@ import java.util.function.Supplier;
  * Commits a subscription's position with one call in flight, and coalesces the rest. Thread-safe.
  */
 final class PositionCommitter {
-  private final UnaryCaller caller;
+  /**
+   * A cluster may have thousands of filtered subscribers, so each coalesces its commits for this
+   * long. From 200 ms without a commit on, the sinks scan for its next match.
+   */
+  private static final long DELAY_MILLIS = 150;
+
+  /** A thread that waits for a commit does not poll, so a paused sink must not delay it long. */
+  private static final long HEDGE_DELAY_MILLIS = 10;
+
+  /** Exceeds the time of a commit under load, so that a busy sink does not get each one twice. */
+  private static final long DELAYED_HEDGE_DELAY_MILLIS = 100;
+
+  private final UnaryCaller promptCaller;
+  private final UnaryCaller delayedCaller;
   private final String subscription;
   private final Supplier<SubscribeRequest> acceptedRequest;
   private CompletableFuture<Void> lastCommit = CompletableFuture.completedFuture(null);
-  private CompletableFuture<Boolean> delay = CompletableFuture.completedFuture(true);
+
+  /** Completes with whether the queued commit has waited for all of DELAY_MILLIS. */
+  private CompletableFuture<Boolean> delay = CompletableFuture.completedFuture(false);
+
   private boolean isLastCommitQueued;
   private long requestedOffset;
   private HistoryToken historyToken = HistoryToken.getDefaultInstance();
 
   PositionCommitter(
-      UnaryCaller caller, String subscription, Supplier<SubscribeRequest> acceptedRequest) {
-    this.caller = caller;
+      NodeChannels channels,
+      Duration timeout,
+      String subscription,
+      Supplier<SubscribeRequest> acceptedRequest) {
+    promptCaller = new UnaryCaller(channels, timeout, 0, HEDGE_DELAY_MILLIS);
+    // Spreads the subscribers' commits over the sinks.
+    int firstNodeIndex = ThreadLocalRandom.current().nextInt(channels.getNodeCount());
+    delayedCaller = new UnaryCaller(channels, timeout, firstNodeIndex, DELAYED_HEDGE_DELAY_MILLIS);
     this.subscription = subscription;
     this.acceptedRequest = acceptedRequest;
   }
 
   /** Returns a future that completes when the position is at least {@code nextOffset}. */
   synchronized CompletableFuture<Void> commitPosition(
-      long nextOffset, HistoryToken token, long delayMillis) {
+      long nextOffset, HistoryToken token, boolean mayWait) {
     if (nextOffset > requestedOffset) {
       requestedOffset = nextOffset;
       historyToken = token;
     }
     if (!isLastCommitQueued) {
       isLastCommitQueued = true;
-      if (delayMillis > 0) {
+      if (mayWait) {
         delay =
             new CompletableFuture<Boolean>()
-                .completeOnTimeout(true, delayMillis, TimeUnit.MILLISECONDS);
+                .completeOnTimeout(true, DELAY_MILLIS, TimeUnit.MILLISECONDS);
       }
       lastCommit =
           CompletableFuture.allOf(lastCommit, delay)
@@ -51,9 +75,9 @@ final class PositionCommitter {
     return lastCommit.copy();
   }
 
-  /** Lets a queued commit start without the rest of its {@code delayMillis}. */
+  /** Lets a queued commit start without the rest of its delay. */
   synchronized void cancelDelay() {
-    delay.complete(true);
+    delay.complete(false);
   }
 
   /** Returns a future that completes when the last requested commit has succeeded or failed. */
@@ -73,6 +97,7 @@ final class PositionCommitter {
             .setNextOffset(requestedOffset)
             .setHistoryToken(historyToken)
             .build();
+    UnaryCaller caller = delay.getNow(false) ? delayedCaller : promptCaller;
     return caller
         .callMethodAsync(ResultsGrpc.getCommitPositionMethod(), request)
         .<Void>thenApply(response -> null)

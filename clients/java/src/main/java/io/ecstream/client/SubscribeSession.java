@@ -34,6 +34,9 @@ import org.slf4j.LoggerFactory;
 final class SubscribeSession implements ResultReceiver.Transport, ResultReceiver.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(SubscribeSession.class);
 
+  /** Both sinks send under a filter, so no tick starts a fetch, and only reopens a failed call. */
+  private static final int TICKS_PER_FILTERED_POLL = 5;
+
   private final NodeChannels channels;
   private final String subscription;
   private final ResultQueue queue;
@@ -41,6 +44,7 @@ final class SubscribeSession implements ResultReceiver.Transport, ResultReceiver
   private final CompletableFuture<SubscribeRequest> acceptance = new CompletableFuture<>();
   private final Map<Endpoint, ClientCall<SubscribeRequest, SubscribeResponse>> calls =
       new HashMap<>();
+  private long tickCount;
   private boolean isStopped;
   private boolean isWatchingSinks;
   private long firstSkippedOffset = Long.MAX_VALUE;
@@ -93,6 +97,9 @@ final class SubscribeSession implements ResultReceiver.Transport, ResultReceiver
   }
 
   void handleTick() {
+    if (isFiltered && tickCount++ % TICKS_PER_FILTERED_POLL != 0) {
+      return;
+    }
     // A call that is not read delivers no list of the pairs, and its sink may be removed meanwhile.
     if (!isWatchingSinks && queue.isFull()) {
       isWatchingSinks = true;

@@ -26,14 +26,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * UnknownSubscriptionException}, even if another one of its name has been created.
  */
 public final class Subscriber implements AutoCloseable {
-  /**
-   * A cluster may have hundreds of filtered subscribers, so each coalesces its commits for longer.
-   */
-  private static final long FILTERED_COMMIT_DELAY_MILLIS = 100;
-
-  /** A thread that waits for a commit does not poll, so a paused sink must not delay it long. */
-  private static final long COMMIT_HEDGE_DELAY_MILLIS = 10;
-
   private final NodeChannels channels;
   private final SubscribeSession session;
   private final PositionCommitter committer;
@@ -49,7 +41,8 @@ public final class Subscriber implements AutoCloseable {
     this.session = new SubscribeSession(channels, request);
     this.committer =
         new PositionCommitter(
-            new UnaryCaller(channels, config.timeout(), 0, COMMIT_HEDGE_DELAY_MILLIS),
+            channels,
+            config.timeout(),
             request.getSubscription(),
             () -> session.getAcceptance().join());
     channels.setTickListener(session::handleTick);
@@ -213,8 +206,7 @@ public final class Subscriber implements AutoCloseable {
     if (isClosed.get()) {
       throw createClosedException();
     }
-    return committer.commitPosition(
-        nextOffset, historyToken, session.isFiltered() ? FILTERED_COMMIT_DELAY_MILLIS : 0);
+    return committer.commitPosition(nextOffset, historyToken, /* mayWait= */ session.isFiltered());
   }
 
   /** Waits for the pending commits, which report through their futures, and disconnects. */

@@ -13,6 +13,7 @@ import io.ecstream.protocol.v1.SubscribeResponse;
 import io.ecstream.protocol.v1.Subscription;
 import io.ecstream.server.admin.MemberRequests;
 import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.Responder;
 import io.ecstream.server.security.Caller;
 import io.ecstream.server.sink.ClientConnection;
 import io.ecstream.server.sink.ShardRequests;
@@ -21,6 +22,8 @@ import io.ecstream.server.sink.SinkRole;
 import io.ecstream.server.sink.SubscriberRequests;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 
 /** The gRPC service through which a sink serves subscribers. */
 public final class ResultsService extends ResultsGrpc.ResultsImplBase {
@@ -32,6 +35,11 @@ public final class ResultsService extends ResultsGrpc.ResultsImplBase {
   private final MemberRequests members;
   private final SubscriberRequests subscriberRequests;
   private final ShardRequests shardRequests;
+
+  /** For the responses whose number or size grows with the subscriptions. */
+  private final Executor responseExecutor =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("api-responder").daemon().factory());
 
   public ResultsService(Environment environment, SinkRole sink) {
     this.environment = environment;
@@ -71,7 +79,8 @@ public final class ResultsService extends ResultsGrpc.ResultsImplBase {
     GrpcResponder.forwardCall(
         environment,
         observer,
-        responder -> subscriberRequests.commitPosition(request, connection, responder));
+        responder ->
+            subscriberRequests.commitPosition(request, connection, offloadResponse(responder)));
   }
 
   @Override
@@ -100,12 +109,17 @@ public final class ResultsService extends ResultsGrpc.ResultsImplBase {
         observer,
         responder ->
             requests.listSubscriptions(
-                responder.convertResponse(listing -> filterSubscriptions(listing, caller))));
+                offloadResponse(
+                    responder.convertResponse(listing -> filterSubscriptions(listing, caller)))));
   }
 
   @Override
   public void listSinks(ListSinksRequest request, StreamObserver<ActiveNodes> observer) {
     GrpcResponder.forwardCall(environment, observer, members::listSinks);
+  }
+
+  private <T> Responder<T> offloadResponse(Responder<T> responder) {
+    return new OffloadedResponder<>(responder, responseExecutor);
   }
 
   private static boolean admitSubscription(String name, StreamObserver<?> observer) {

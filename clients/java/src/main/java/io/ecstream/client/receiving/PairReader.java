@@ -103,9 +103,12 @@ final class PairReader {
 
   /** Returns a call whose sink has refused the next offset, unless another sink may serve it. */
   Optional<SinkCall> findRejectedCall(long nowMillis) {
-    return calls.stream()
-        .filter(call -> call.rejection != null && hasFailed(nowMillis))
-        .findFirst();
+    for (SinkCall call : calls) {
+      if (call.rejection != null && hasFailed(nowMillis)) {
+        return Optional.of(call);
+      }
+    }
+    return Optional.empty();
   }
 
   void closeSilentCalls(long nowMillis) {
@@ -142,11 +145,13 @@ final class PairReader {
       fetchPolicy.clearTarget();
       return;
     }
-    calls.stream()
-        .filter(call -> call.isOpen && call.isNoticesOnly && isFetchCandidate(call))
-        .max(Comparator.comparingLong(call -> call.offset))
-        .filter(call -> isFetchDue(call, nowMillis))
-        .ifPresent(call -> openCall(call, false, nowMillis));
+    if (usesNotices) {
+      calls.stream()
+          .filter(call -> call.isOpen && call.isNoticesOnly && isFetchCandidate(call))
+          .max(Comparator.comparingLong(call -> call.offset))
+          .filter(call -> isFetchDue(call, nowMillis))
+          .ifPresent(call -> openCall(call, false, nowMillis));
+    }
     for (SinkCall call : calls) {
       if (call.tryAwaitResponse(nowMillis)) {
         transport.requestResponse(call.endpoint);

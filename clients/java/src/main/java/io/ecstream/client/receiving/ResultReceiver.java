@@ -139,7 +139,8 @@ public final class ResultReceiver {
       }
     }
     boolean isMergeWaiting =
-        readers.stream().anyMatch(PairReader::isPaused)
+        readers.size() > 1
+            && readers.stream().anyMatch(PairReader::isPaused)
             && readers.stream().anyMatch(PairReader::isUnavailable);
     if (!isMergeWaiting || listener.isFull()) {
       mergeWaitStartMillis = nowMillis;
@@ -157,7 +158,7 @@ public final class ResultReceiver {
     Route route = Objects.requireNonNull(routes.get(endpoint));
     PairReader reader = route.reader();
     SinkCall call = route.call();
-    boolean wasUnreachable = isEverySinkUnreachable();
+    boolean wasUnreachable = response.getSinkPairsCount() > 0 && isEverySinkUnreachable();
     call.recordResponse(response, request.hasFirstOffset(), nowMillis);
     if (call.isUnavailable) {
       listener.onProblem(endpoint.address(), UNHEALTHY, false);
@@ -175,7 +176,6 @@ public final class ResultReceiver {
     boolean hasRestoredPair =
         wasUnreachable
             && !call.isUnavailable
-            && response.getSinkPairsCount() > 0
             && response.getSinkPair() != reader.getPairNumber()
             && response.getSinkPairsVersion() < directory.getVersion();
     boolean hasNewPairs =
