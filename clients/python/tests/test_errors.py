@@ -13,6 +13,7 @@ ERRORS = [
     ecstream.InvalidEventError("message"),
     ecstream.OffsetReleasedError("message"),
     ecstream.ProducerFencedError("producer", committed_sequence=7),
+    ecstream.SubscriberFencedError("message"),
     ecstream.UnknownOutcomeError("message"),
     ecstream.UnknownSubscriptionError("name"),
     RejectionError("message", grpc.StatusCode.NOT_FOUND),

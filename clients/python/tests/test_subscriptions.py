@@ -1,4 +1,4 @@
-"""Stream filters and lag limits on a real cluster."""
+"""Stream filters, shards and lag limits on a real cluster."""
 
 import time
 from collections.abc import Callable, Iterator
@@ -17,6 +17,7 @@ from ecstream import (
     OffsetReleasedError,
     Producer,
     Subscriber,
+    SubscriberFencedError,
     UnknownSubscriptionError,
 )
 from ecstream._nodes import Nodes, RejectionError
@@ -155,3 +156,36 @@ def test_commit_fails_on_a_subscription_created_again(config: ClientConfig) -> N
                 subscriber.poll(TIMEOUT_SECONDS)
         assert created in admin.list_subscriptions()
         admin.delete_subscription("north")
+
+
+def test_shards_divide_the_streams_and_fence_the_previous_reader(config: ClientConfig) -> None:
+    streams_by_shard = [["hub", "köln/süd"], ["nl"], ["depot-000042"]]
+    with AdminClient(config) as admin:
+        start = admin.create_subscription("shared", start_at_end=True, shards=3).position
+        admin.create_subscription("whole", start_at_end=True)
+        send_events(config, ["hub", "nl", "depot-000042", "köln/süd"] * 100)
+        with Subscriber(config, "whole") as subscriber:
+            frame = subscriber.poll(TIMEOUT_SECONDS, min_count=400).to_frame()
+        with pytest.raises(ClientError, match="has 3 shards"):
+            Subscriber(config, "shared")
+        with pytest.raises(ClientError, match="from 0 to 2"):
+            Subscriber(config, "shared", shard_index=3)
+
+        for index, streams in enumerate(streams_by_shard):
+            expected = frame[frame["stream"].isin(streams)].reset_index(drop=True)
+            with Subscriber(config, "shared", shard_index=index) as previous:
+                previous.poll(TIMEOUT_SECONDS, min_count=len(expected))
+                with Subscriber(config, "shared", shard_index=index) as subscriber:
+                    with pytest.raises(SubscriberFencedError):
+                        previous.commit(previous.next_offset)
+                    with pytest.raises(SubscriberFencedError):
+                        previous.poll(TIMEOUT_SECONDS)
+                    results = subscriber.poll(TIMEOUT_SECONDS, min_count=len(expected))
+                    pd.testing.assert_frame_equal(results.to_frame(), expected, check_exact=True)
+                    assert admin.list_shards("shared")[index].position < start + 4
+                    subscriber.commit(results.next_offset)
+        wait_until(lambda: [shard.lag for shard in admin.list_shards("shared")] == [0, 0, 0])
+        admin.divide_subscription("whole", 2)
+        assert [shard.position for shard in admin.list_shards("whole")] == [start, start]
+        admin.delete_subscription("shared")
+        admin.delete_subscription("whole")

@@ -15,6 +15,7 @@ from ecstream.errors import (
     InvalidEventError,
     OffsetReleasedError,
     ProducerFencedError,
+    SubscriberFencedError,
     UnknownOutcomeError,
     UnknownSubscriptionError,
 )
@@ -39,6 +40,7 @@ __all__ = [
     "ProducerFencedError",
     "Results",
     "Subscriber",
+    "SubscriberFencedError",
     "Subscription",
     "SubscriptionOptions",
     "TlsFiles",

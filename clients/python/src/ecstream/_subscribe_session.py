@@ -15,6 +15,7 @@ from ecstream.errors import (
     ClientError,
     EventsSkippedError,
     OffsetReleasedError,
+    SubscriberFencedError,
     UnknownSubscriptionError,
 )
 from ecstream.results import ResultPart
@@ -111,13 +112,10 @@ class SubscribeSession:
             self.receiver.continue_after_skip(skip.end_offset)
             return
         self.close()
-        if status.code == grpc.StatusCode.NOT_FOUND:
-            self._failure = UnknownSubscriptionError(self._subscription)
-            return
-        is_released = status.code == grpc.StatusCode.OUT_OF_RANGE
-        self._failure = (OffsetReleasedError if is_released else ClientError)(
+        message = (
             f"sink {address} rejected subscription {self._subscription!r}: {_format_status(status)}"
         )
+        self._failure = convert_rejection(self._subscription, status.code, ClientError(message))
 
     def _get_index(self, address: str) -> int:
         return self._nodes.addresses.index(address)
@@ -146,6 +144,17 @@ class SubscribeSession:
             )
             self.receiver.handle_close(endpoint, status, is_retryable)
         return len(responses)
+
+
+def convert_rejection(subscription: str, code: grpc.StatusCode, error: ClientError) -> ClientError:
+    """Returns the error for a call on `subscription` that a sink has rejected with `code`."""
+    if code == grpc.StatusCode.NOT_FOUND:
+        return UnknownSubscriptionError(subscription)
+    if code == grpc.StatusCode.OUT_OF_RANGE:
+        return OffsetReleasedError(str(error))
+    if code == grpc.StatusCode.ALREADY_EXISTS:
+        return SubscriberFencedError(str(error))
+    return error
 
 
 def _format_status(status: Status) -> str:

@@ -77,6 +77,11 @@ class AdminClient:
     def list_subscriptions(self) -> list[Subscription]:
         return list(map(_convert_subscription, self._fetch_subscriptions().subscriptions))
 
+    def list_shards(self, name: str) -> list[Subscription]:
+        """Returns the position and the lag of each shard of a subscription, by shard index."""
+        shards = self._fetch_subscription(name).shards
+        return [Subscription(name, shard.position, shard.lag) for shard in shards]
+
     def describe_subscription(self, name: str) -> SubscriptionOptions:
         message = self._fetch_subscription(name)
         streams, prefixes = list(message.filter.names), list(message.filter.prefixes)
@@ -93,6 +98,7 @@ class AdminClient:
         stream_prefixes: str | Iterable[str] | None = None,
         unlabelled_only: bool = False,
         max_lag: int = 0,
+        shards: int = 0,
     ) -> Subscription:
         """Creates a subscription at the first retained offset, or returns the existing one.
 
@@ -100,13 +106,18 @@ class AdminClient:
             streams: with this or `stream_prefixes`, it has only the results of matching streams.
             unlabelled_only: it omits the results of labelled events.
             max_lag: unless 0, it expires once it is more than this many offsets behind.
+            shards: unless 0, its streams are divided among this many shards, at most 256.
 
         Raises:
             OffsetReleasedError: the existing subscription has expired.
             ClientError: the existing subscription has other options.
         """
         request = messages.CreateSubscriptionRequest(
-            name=name, start_at_end=start_at_end, max_lag=max_lag, creation_token=create_token()
+            name=name,
+            start_at_end=start_at_end,
+            max_lag=max_lag,
+            shard_count=shards,
+            creation_token=create_token(),
         )
         if streams is not None or stream_prefixes is not None:
             request.filter.names.extend(_list_names(streams))
@@ -121,10 +132,8 @@ class AdminClient:
         listing = self._fetch_subscriptions()
         request.min_creation_count = listing.creation_count
         try:
-            return _convert_subscription(
-                self._get_nodes().call_method(
-                    "Admin/CreateSubscription", request, messages.Subscription
-                )
+            created = self._get_nodes().call_method(
+                "Admin/CreateSubscription", request, messages.Subscription
             )
         except RejectionError as error:
             # For a new name, OUT_OF_RANGE reports a limit of the cluster.
@@ -132,6 +141,21 @@ class AdminClient:
             if is_existing and error.code == grpc.StatusCode.OUT_OF_RANGE:
                 raise OffsetReleasedError(str(error)) from error
             raise
+        if shards and not created.shards:
+            raise ClientError(
+                f"subscription {name!r} has no shards: the cluster runs an older release than "
+                "this client"
+            )
+        return _convert_subscription(created)
+
+    def divide_subscription(self, name: str, shards: int) -> None:
+        """Gives a subscription `shards` shards at its position, which ends its subscribers."""
+        request = messages.DivideSubscriptionRequest(
+            subscription=name,
+            shard_count=shards,
+            expected_creation_token=self._fetch_subscription(name).creation_token,
+        )
+        self._get_nodes().call_method("Results/DivideSubscription", request, messages.Subscription)
 
     def delete_subscription(self, name: str) -> None:
         # NOT_FOUND also answers the retry of a successful call, so existence is checked separately.

@@ -35,6 +35,10 @@ class ProducerFencedError(ClientError):
         self.committed_sequence = committed_sequence
 
 
+class SubscriberFencedError(ClientError):
+    """Another reader has opened the shard, and gets the results that this one has not committed."""
+
+
 class UnknownSubscriptionError(ClientError):
     """The cluster has no subscription of the given name, or not the one that was opened."""
 

@@ -4,24 +4,18 @@ import math
 import time
 import weakref
 from collections import deque
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
 from typing import Self
-
-import grpc
 
 from ecstream._forks import check_process, is_forked
 from ecstream._history_tokens import format_token, parse_token
 from ecstream._node_directory import SinkWatcher
-from ecstream._nodes import Nodes, RejectionError
+from ecstream._nodes import Nodes, RejectionError, create_token
 from ecstream._streaming import TICK_SECONDS
-from ecstream._subscribe_session import SubscribeSession
+from ecstream._subscribe_session import SubscribeSession, convert_rejection
 from ecstream.config import ClientConfig
-from ecstream.errors import (
-    ClientError,
-    EventsSkippedError,
-    OffsetReleasedError,
-    UnknownOutcomeError,
-    UnknownSubscriptionError,
-)
+from ecstream.errors import ClientError, EventsSkippedError, UnknownOutcomeError
 from ecstream.results import ResultPart, Results
 from ecstream.v1 import ecstream_pb2 as messages
 
@@ -40,7 +34,11 @@ class Subscriber:
     To continue after an earlier subscriber, pass its `next_offset` and its `history_token`. To
     skip the results below `first_offset` instead, whichever they are, pass `seek=True`.
 
+    A subscription with shards needs `shard_index`. The subscriber then fences that shard's previous
+    reader, and has the results and the position of the shard.
+
     Raises:
+        SubscriberFencedError: from `poll` and `commit`, once another reader has opened the shard.
         UnknownSubscriptionError: `subscription` does not exist. Once it is deleted, `poll` and
             `commit` raise this too, even if another one of its name has been created.
         OffsetReleasedError: `first_offset` is no longer retained, or the subscription has expired.
@@ -58,6 +56,7 @@ class Subscriber:
         history_token: str = "",
         *,
         seek: bool = False,
+        shard_index: int | None = None,
     ) -> None:
         self._request = messages.SubscribeRequest(
             subscription=subscription,
@@ -68,8 +67,12 @@ class Subscriber:
             accepts_text_ids=True,
             accepts_filtered_results=True,
             accepts_sink_pairs=True,
+            accepts_sparse_heartbeats=True,
             accepts_indexed_streams=True,
         )
+        if shard_index is not None:
+            self._request.shard_indexes.append(shard_index)
+            self._request.reader_token = _open_shard(config, subscription, shard_index)
         self._nodes = Nodes("sink", config.sink_addresses, config)
         self._watcher = SinkWatcher(config)
         self._session = SubscribeSession(self._nodes, self._watcher, self._request)
@@ -142,27 +145,22 @@ class Subscriber:
                 f"next_offset must be 0 to {self.next_offset}, the end of the polled results, "
                 f"found {next_offset}"
             )
-        name = self._request.subscription
         request = messages.CommitPositionRequest(
-            subscription=name,
+            subscription=self._request.subscription,
             next_offset=next_offset,
             expected_creation_token=self._request.expected_creation_token,
             history_token=parse_token(self._history_token),
+            shard_indexes=self._request.shard_indexes,
+            reader_token=self._request.reader_token,
         )
         self._session.add_learned_sinks()
-        try:
+        with _convert_rejections(request.subscription):
             self._nodes.call_method(
                 "Results/CommitPosition",
                 request,
                 messages.Subscription,
                 _COMMIT_HEDGE_DELAY_SECONDS,
             )
-        except RejectionError as error:
-            if error.code == grpc.StatusCode.NOT_FOUND:
-                raise UnknownSubscriptionError(name) from error
-            if error.code == grpc.StatusCode.OUT_OF_RANGE:
-                raise OffsetReleasedError(str(error)) from error
-            raise
 
     def close(self) -> None:
         self._is_closed = True
@@ -224,3 +222,27 @@ class Subscriber:
                     f"{self._session.problem}"
                 )
             self._receive_batches(TICK_SECONDS)
+
+
+def _open_shard(config: ClientConfig, subscription: str, shard_index: int) -> int:
+    """Fences the previous reader, and returns the token of the new one."""
+    request = messages.OpenShardsRequest(
+        subscription=subscription, shard_indexes=[shard_index], reader_token=create_token()
+    )
+    with (
+        closing(Nodes("sink", config.sink_addresses, config)) as nodes,
+        _convert_rejections(subscription),
+    ):
+        nodes.call_method("Results/OpenShards", request, messages.Subscription)
+    return request.reader_token
+
+
+@contextmanager
+def _convert_rejections(subscription: str) -> Iterator[None]:
+    try:
+        yield
+    except RejectionError as error:
+        converted = convert_rejection(subscription, error.code, error)
+        if converted is error:
+            raise
+        raise converted from error

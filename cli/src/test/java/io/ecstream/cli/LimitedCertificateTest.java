@@ -22,8 +22,10 @@ import io.ecstream.launcher.CodeParameters;
 import io.ecstream.launcher.TemporaryCluster;
 import io.ecstream.protocol.v1.AdminGrpc;
 import io.ecstream.protocol.v1.CommitPositionRequest;
+import io.ecstream.protocol.v1.DivideSubscriptionRequest;
 import io.ecstream.protocol.v1.IngestGrpc;
 import io.ecstream.protocol.v1.OpenProducerRequest;
+import io.ecstream.protocol.v1.OpenShardsRequest;
 import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.protocol.v1.ResultsGrpc;
 import io.ecstream.protocol.v1.SubscribeRequest;
@@ -148,6 +150,17 @@ class LimitedCertificateTest {
                     SubscribeRequest.newBuilder().setSubscription("default").build()),
                 callMethod(
                     NodeRole.SINK,
+                    ResultsGrpc.getOpenShardsMethod(),
+                    OpenShardsRequest.newBuilder().setSubscription("default").build()),
+                callMethod(
+                    NodeRole.SINK,
+                    ResultsGrpc.getDivideSubscriptionMethod(),
+                    DivideSubscriptionRequest.newBuilder()
+                        .setSubscription("default")
+                        .setShardCount(2)
+                        .build()),
+                callMethod(
+                    NodeRole.SINK,
                     ResultsGrpc.getCommitPositionMethod(),
                     CommitPositionRequest.newBuilder()
                         .setSubscription("default")
@@ -158,6 +171,25 @@ class LimitedCertificateTest {
       assertThat(callWithEmptyRequest(method).getCode()).isEqualTo(Status.Code.PERMISSION_DENIED);
     }
     assertThat(fetchPosition("default")).isZero();
+  }
+
+  @Test
+  void dividesAndOpensAPermittedSubscription(@TempDir Path directory) throws IOException {
+    Path configFile = prepareMachine(directory.resolve("worker"), "--subscription=orders");
+    runSuccessfully(
+        "subscription", "create", "--config", cluster.getCluster().getConfigFile(), "orders");
+
+    runSuccessfully("subscription", "divide", "--config", configFile, "--shards=2", "orders");
+    assertThat(
+            runSuccessfully(
+                    "consume",
+                    "--config",
+                    configFile,
+                    "--subscription=orders",
+                    "--shard=1",
+                    "--until-end")
+                .output())
+        .startsWith("offset,");
   }
 
   @Test

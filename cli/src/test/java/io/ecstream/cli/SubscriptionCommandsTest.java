@@ -3,24 +3,31 @@ package io.ecstream.cli;
 import static io.ecstream.cli.CommandResult.runForFailure;
 import static io.ecstream.cli.CommandResult.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.ObjectArrays;
+import io.ecstream.client.ClientConfig;
 import io.ecstream.client.Event;
 import io.ecstream.client.EventColumnsBuilder;
 import io.ecstream.client.Producer;
+import io.ecstream.client.Subscriber;
+import io.ecstream.client.SubscriberFencedException;
+import io.ecstream.launcher.ClientConfigs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Stream filters and lag limits, through the commands and a real cluster. */
+/** Stream filters, shards and lag limits, through the commands and a real cluster. */
 @Timeout(300)
 @Tag("process")
 class SubscriptionCommandsTest {
@@ -69,6 +76,69 @@ class SubscriptionCommandsTest {
     Files.writeString(outdated, expected.get(2).substring(0, 5), StandardOpenOption.APPEND);
     assertThat(Files.readAllLines(consumeResults("replica", "outdated.csv", "--until-end")))
         .isEqualTo(expected);
+  }
+
+  @Test
+  void consumeWritesEachResultInTheOutputOfItsShard() throws Exception {
+    runSuccessfully("subscription", "create", config, "--at-end", "whole");
+    runSuccessfully("subscription", "create", config, "--at-end", "--shards=3", "shared");
+    long firstOffset = cluster.countEvents();
+    Object[] consume = {"consume", config, "--subscription=shared"};
+    Path firstFile = directory.resolve("first.csv");
+    Path secondDirectory = directory.resolve("second");
+    // The shards of these streams are 0, 1, 2, 0 and 1.
+    String[] streams = {"hub", "nl", "depot-000042", "oslo", "a"};
+    produceStreams(streams);
+    consumeShard(0, "--output=" + firstFile, "--count=" + (firstOffset + 3));
+    consumeShard(1, "--output-directory=" + secondDirectory, "--until-end");
+    assertThat(Files.readAllLines(firstFile)).hasSize(2);
+    produceStreams(streams);
+    consumeShard(0, "--output=" + firstFile, "--until-end");
+    consumeShard(1, "--output-directory=" + secondDirectory, "--until-end");
+
+    assertThat(cluster.getPosition("shared")).isLessThanOrEqualTo(firstOffset + 2);
+    assertThat(runSuccessfully("subscription", "list", config).output())
+        .containsPattern("shard 1 +%d +0".formatted(firstOffset + 10));
+    assertThat(runForFailure(consume)).contains("has 3 shards; pass --shard");
+    assertThat(runForFailure(ObjectArrays.concat(consume, "--shard=3"))).contains("from 0 to 2");
+    assertThat(runForFailure("consume", config, "--subscription=whole", "--shard=0"))
+        .contains("has no shards");
+    assertThat(
+            runForFailure(
+                "consume",
+                config,
+                "--subscription=shared",
+                "--shard=2",
+                "--output-directory",
+                secondDirectory))
+        .contains("another cluster, subscription or shard");
+    List<String> all = Files.readAllLines(consumeResults("whole", "whole.csv", "--until-end"));
+    assertThat(Files.readAllLines(firstFile)).isEqualTo(selectLines(all, 0, 1, 4, 6, 9));
+    assertThat(
+            Files.readAllLines(
+                secondDirectory.resolve("results-%d.csv".formatted(firstOffset + 1))))
+        .isEqualTo(selectLines(all, 0, 2, 5));
+    assertThat(
+            Files.readAllLines(
+                secondDirectory.resolve("results-%d.csv".formatted(firstOffset + 6))))
+        .isEqualTo(selectLines(all, 0, 7, 10));
+
+    ClientConfig client = ClientConfigs.create(cluster.getCluster().getConfig());
+    assertThatThrownBy(() -> Subscriber.open(client, "shared")).hasMessageContaining("3 shards");
+    try (Subscriber previous = Subscriber.openShard(client, "shared", 2)) {
+      await().atMost(TIMEOUT).until(() -> !previous.poll(Duration.ofSeconds(1)).isEmpty());
+      Path thirdFile = directory.resolve("third.csv");
+      consumeShard(2, "--output=" + thirdFile, "--until-end");
+
+      assertThat(Files.readAllLines(thirdFile)).isEqualTo(selectLines(all, 0, 3, 8));
+      assertThatThrownBy(() -> previous.commit(previous.getNextOffset()))
+          .isInstanceOf(SubscriberFencedException.class);
+      assertThatThrownBy(() -> List.of(previous.poll(TIMEOUT), previous.poll(TIMEOUT)))
+          .isInstanceOf(SubscriberFencedException.class);
+    }
+    await().atMost(TIMEOUT).until(() -> cluster.getPosition("shared") == firstOffset + 10);
+    assertThat(runSuccessfully("subscription", "divide", config, "--shards=2", "whole").output())
+        .containsPattern("shard 1 +%d +0".formatted(firstOffset + 10));
   }
 
   @Test
@@ -132,6 +202,15 @@ class SubscriptionCommandsTest {
         .skip(1)
         .map(line -> String.join(",", List.of(line.split(",")).subList(3, 6)))
         .toList();
+  }
+
+  private static List<String> selectLines(List<String> lines, int... indexes) {
+    return IntStream.of(indexes).mapToObj(lines::get).toList();
+  }
+
+  private void consumeShard(int shardIndex, String outputOption, String endOption) {
+    runSuccessfully(
+        "consume", config, "--subscription=shared", "--shard", shardIndex, outputOption, endOption);
   }
 
   private Path consumeResults(String subscription, String fileName, String endOption) {

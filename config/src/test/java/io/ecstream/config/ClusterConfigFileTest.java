@@ -55,7 +55,7 @@ class ClusterConfigFileTest {
     ClusterConfig config =
         readConfig(
             VALID_TEXT
-                + "subscriptions: [all, {name: a, unlabelled_only: true},"
+                + "subscriptions: [all, {name: a, unlabelled_only: true, shards: 4},"
                 + " {name: b, streams: ['no'], stream_prefixes: [nl-], max_lag: 5000000000}]");
     Path file = directory.resolve("written.yaml");
     ClusterConfigFile.write(config, file);
@@ -66,8 +66,11 @@ class ClusterConfigFileTest {
         .extracting(
             options -> options.getFilter().getUnlabelledOnly(),
             options -> SubscriptionRequests.countEntries(options.getFilter()),
-            options -> options.getMaxLag())
-        .containsExactly(tuple(true, 0, 0L), tuple(false, 2, 5_000_000_000L));
+            options -> options.getMaxLag(),
+            options -> options.getShardCount())
+        .containsExactly(tuple(true, 0, 0L, 4), tuple(false, 2, 5_000_000_000L, 0));
+    assertThatThrownBy(() -> readConfig(VALID_TEXT + "subscriptions: [{name: a, shards: 0}]"))
+        .hasMessageContaining("1 to 256, found 0");
     assertThatThrownBy(() -> readConfig(VALID_TEXT + "subscriptions: [{name: a, streams: []}]"))
         .hasMessageContaining("subscriptions[0].streams");
     assertThatThrownBy(() -> readConfig(VALID_TEXT + "subscriptions: [{name: a, max_lag: -1}]"))

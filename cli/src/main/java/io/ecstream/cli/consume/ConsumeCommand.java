@@ -61,7 +61,11 @@ public final class ConsumeCommand implements Callable<Integer> {
     try (ProgressReporter progress = new ProgressReporter(getErrors(), "results written")) {
       WaitReasons waits = new WaitReasons(config);
       progress.setWaitReasonSupplier(waits::findReason);
-      new Run(new SubscriptionClient(config, subscriptionOptions.getName()), progress, waits)
+      new Run(
+              new SubscriptionClient(
+                  config, subscriptionOptions.getName(), subscriptionOptions.getShardIndex()),
+              progress,
+              waits)
           .copyToOutput();
       progress.printSummary();
     }

@@ -7,6 +7,7 @@ import io.ecstream.cli.csv.ResultFormat;
 import io.ecstream.client.EventsSkippedException;
 import io.ecstream.client.ResultColumns;
 import io.ecstream.client.Subscriber;
+import io.ecstream.client.SubscriberFencedException;
 import io.ecstream.client.UnknownOutcomeException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -92,6 +93,10 @@ final class ResultCopier {
         // The running commit has found the same, and has committed nothing.
       }
       throw e.describePosition(committedOffset);
+    } catch (SubscriberFencedException e) {
+      throw new IOException(
+          "%s. The other reader can repeat the rows that this one has written from offset %d on"
+              .formatted(e.getMessage(), committedOffset));
     }
   }
 

@@ -62,7 +62,7 @@ final class ResultDirectory implements ResultOutput, Closeable {
           ". %s has rows that no finished file has; if their subscription is gone, take them from there"
               .formatted(hiddenFile);
       throw new IllegalArgumentException(
-          "%s has the results of another cluster or subscription, or of a deleted subscription of this name; name another directory with --output-directory%s"
+          "%s has the results of another cluster, subscription or shard, or of a deleted subscription of this name; name another directory with --output-directory%s"
               .formatted(state.paths.getDirectory(), hasHiddenRows ? hiddenRowsNote : ""));
     }
     if (hasHiddenRows && !state.hasRows()) {

@@ -202,7 +202,10 @@ final class ResultFile implements ResultOutput, Closeable {
 
   /** Scans the file, and verifies that it can be continued at {@code position}. */
   private ResultFileLayout scanRows(long position) throws IOException {
-    long gapEndOffset = subscription.hasFilter() ? Long.MAX_VALUE : subscription.getLostEndOffset();
+    long gapEndOffset =
+        subscription.hasFilter() || subscription.getShardsCount() > 0
+            ? Long.MAX_VALUE
+            : subscription.getLostEndOffset();
     ResultFileLayout layout;
     try {
       layout =

@@ -4,14 +4,18 @@ import io.ecstream.cli.ControlCharacters;
 import io.ecstream.client.AdminClient;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.Subscriber;
+import io.ecstream.client.SubscriptionPart;
 import io.ecstream.client.UnknownOutcomeException;
+import io.ecstream.protocol.v1.Shard;
 import io.ecstream.protocol.v1.Subscription;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The calls of {@code consume} on one subscription, and on no later one of its name. Only the first
  * call can time out: once the cluster has answered, a timeout means an outage and not a wrong
- * address.
+ * address. With a shard, each {@link Subscription} has the position and the lag of that shard.
  */
 final class SubscriptionClient {
   /** {@code subscriber} starts at the position of {@code subscription}. */
@@ -27,11 +31,17 @@ final class SubscriptionClient {
   }
 
   private final ClientConfig config;
+  private final @Nullable Integer shardIndex;
   private final Subscription initialSubscription;
 
-  SubscriptionClient(ClientConfig config, String name) throws InterruptedException {
+  /** Null until the first subscriber needs it, which is after the output has been locked. */
+  private @Nullable SubscriptionPart part;
+
+  SubscriptionClient(ClientConfig config, String name, @Nullable Integer shardIndex)
+      throws InterruptedException {
     this.config = config;
-    this.initialSubscription = fetchByName(config, name);
+    this.shardIndex = shardIndex;
+    this.initialSubscription = selectShard(fetchByName(config, name), shardIndex);
   }
 
   /** Returns the subscription as it was at the start of the command. */
@@ -40,14 +50,18 @@ final class SubscriptionClient {
   }
 
   OutputOwner getOwner() {
-    return new OutputOwner(config.clusterId(), initialSubscription);
+    return new OutputOwner(
+        config.clusterId(),
+        initialSubscription.getName(),
+        initialSubscription.getCreationToken(),
+        shardIndex);
   }
 
   /** Opens the subscription at its current position. */
   Reader openReader() throws InterruptedException {
     return retryAfterTimeouts(
         () -> {
-          Subscription subscription = fetchSubscription();
+          Subscription subscription = fetchAfterFencing();
           return new Reader(openSubscriber(subscription.getPosition(), ""), subscription);
         });
   }
@@ -57,7 +71,7 @@ final class SubscriptionClient {
    * written, and only if no restore has replaced them. Returns the subscription's last commit.
    */
   long commitFirstOffset(long offset, OutputState state) throws InterruptedException {
-    Subscription subscription = retryAfterTimeouts(this::fetchSubscription);
+    Subscription subscription = retryAfterTimeouts(this::fetchAfterFencing);
     long position = subscription.getPosition();
     long minOffset = ResultFile.getCommittedOffset(subscription);
     long resultCount = position + subscription.getLag();
@@ -84,7 +98,7 @@ final class SubscriptionClient {
   private Subscriber openSubscriber(long firstOffset, String historyToken)
       throws InterruptedException {
     Subscriber subscriber =
-        Subscriber.open(config, initialSubscription.getName(), firstOffset, historyToken);
+        Subscriber.open(config, Objects.requireNonNull(part), firstOffset, historyToken);
     try {
       fetchSubscription();
       return subscriber;
@@ -94,6 +108,20 @@ final class SubscriptionClient {
     }
   }
 
+  /** The previous reader of a shard cannot change the returned position. */
+  private Subscription fetchAfterFencing() throws InterruptedException {
+    String name = initialSubscription.getName();
+    if (shardIndex == null) {
+      part = new SubscriptionPart(name);
+    } else if (part == null) {
+      fetchSubscription(); // Spares the reader of a later subscription of this name.
+      try (AdminClient admin = new AdminClient(config)) {
+        part = admin.openShards(name, List.of(shardIndex));
+      }
+    }
+    return fetchSubscription();
+  }
+
   private Subscription fetchSubscription() throws InterruptedException {
     Subscription subscription = fetchByName(config, initialSubscription.getName());
     if (subscription.getCreationToken() != initialSubscription.getCreationToken()) {
@@ -101,7 +129,28 @@ final class SubscriptionClient {
           "subscription '%s' was deleted and created again, so its position may not follow the written rows; run the command again to read the new one"
               .formatted(subscription.getName()));
     }
-    return subscription;
+    return selectShard(subscription, shardIndex);
+  }
+
+  private static Subscription selectShard(Subscription subscription, @Nullable Integer shardIndex) {
+    int shardCount = subscription.getShardsCount();
+    if (shardIndex == null ? shardCount > 0 : shardIndex < 0 || shardIndex >= shardCount) {
+      throw new IllegalArgumentException(
+          shardCount == 0
+              ? "subscription '%s' has no shards; omit --shard, or run 'ecstream subscription divide'"
+                  .formatted(subscription.getName())
+              : "subscription '%s' has %d shards; pass --shard with an index from 0 to %d"
+                  .formatted(subscription.getName(), shardCount, shardCount - 1));
+    }
+    if (shardIndex == null) {
+      return subscription;
+    }
+    Shard shard = subscription.getShards(shardIndex);
+    return subscription.toBuilder()
+        .setPosition(shard.getPosition())
+        .setLag(shard.getLag())
+        .setSkippedCount(shard.getSkippedCount())
+        .build();
   }
 
   private static Subscription fetchByName(ClientConfig config, String name)

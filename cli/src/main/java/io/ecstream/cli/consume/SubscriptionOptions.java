@@ -1,5 +1,6 @@
 package io.ecstream.cli.consume;
 
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -14,6 +15,13 @@ public final class SubscriptionOptions {
       paramLabel = "NAME",
       description = "The subscription to read and advance. Default: default.")
   private String name = "default";
+
+  @Option(
+      names = "--shard",
+      paramLabel = "I",
+      description =
+          "Read shard I, from 0, and stop its previous reader. Required if the subscription has shards.")
+  private @Nullable Integer shardIndex;
 
   private long endOffset = Long.MAX_VALUE;
 
@@ -31,6 +39,10 @@ public final class SubscriptionOptions {
 
   public String getName() {
     return name;
+  }
+
+  public @Nullable Integer getShardIndex() {
+    return shardIndex;
   }
 
   public long getEndOffset() {

@@ -7,9 +7,11 @@ import io.ecstream.cli.ConfigOption;
 import io.ecstream.cli.ControlCharacters;
 import io.ecstream.cli.StandardOutput;
 import io.ecstream.client.AdminClient;
+import io.ecstream.config.SubscriptionRequests;
 import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
 import io.ecstream.protocol.v1.ListSubscriptionsResponse;
+import io.ecstream.protocol.v1.Shard;
 import io.ecstream.protocol.v1.Subscription;
 import java.io.IOException;
 import java.util.List;
@@ -24,7 +26,7 @@ import picocli.CommandLine.Spec;
 /** {@code ecstream subscription}. */
 @Command(
     name = "subscription",
-    description = "List, create and delete subscriptions.",
+    description = "List, create, divide and delete subscriptions.",
     synopsisSubcommandLabel = "COMMAND")
 public final class SubscriptionCommand {
   private static final int MAX_PRINTED_FILTER_ENTRIES = 3;
@@ -77,6 +79,12 @@ public final class SubscriptionCommand {
               description =
                   "Expire when more than N offsets behind, instead of filling the backlog. Default: no limit.")
           long maxLag,
+      @Option(
+              names = "--shards",
+              paramLabel = "N",
+              description =
+                  "Divide the streams among N shards, at most 256, each with its own reader and position.")
+          @Nullable Integer shardCount,
       @Parameters(paramLabel = "NAME", description = "The name, of 1 to 256 bytes.") String name)
       throws IOException, InterruptedException {
     CreateSubscriptionRequest.Builder request =
@@ -84,6 +92,9 @@ public final class SubscriptionCommand {
             .setName(name)
             .setStartAtEnd(startsAtEnd)
             .setMaxLag(maxLag);
+    if (shardCount != null) {
+      request.setShardCount(SubscriptionRequests.validateShardCount(shardCount));
+    }
     if (streams != null) {
       request.getFilterBuilder().addAllNames(streams);
     }
@@ -95,6 +106,28 @@ public final class SubscriptionCommand {
     }
     try (AdminClient admin = openAdminClient(configOption)) {
       StandardOutput.writeText(formatTable(List.of(admin.createSubscription(request.build()))));
+    }
+  }
+
+  @Command(
+      name = "divide",
+      description = {
+        "Give a subscription shards, each at its position.",
+        "This stops its readers, and cannot be undone."
+      })
+  void divideSubscription(
+      @Mixin ConfigOption configOption,
+      @Option(
+              names = "--shards",
+              paramLabel = "N",
+              required = true,
+              description = "The number of shards, at most 256.")
+          int shardCount,
+      @Parameters(paramLabel = "NAME", description = "The subscription.") String name)
+      throws IOException, InterruptedException {
+    SubscriptionRequests.validateShardCount(shardCount);
+    try (AdminClient admin = new AdminClient(ClientConfigs.create(configOption.readConfig()))) {
+      StandardOutput.writeText(formatTable(List.of(admin.divideSubscription(name, shardCount))));
     }
   }
 
@@ -118,7 +151,13 @@ public final class SubscriptionCommand {
   private static String formatTable(List<Subscription> subscriptions) {
     int nameWidth =
         subscriptions.stream()
-            .mapToInt(s -> ControlCharacters.escapeText(s.getName()).length())
+            .mapToInt(
+                s ->
+                    Math.max(
+                        ControlCharacters.escapeText(s.getName()).length(),
+                        s.getShardsCount() == 0
+                            ? 0
+                            : formatShardName(s.getShardsCount() - 1).length()))
             .reduce(4, Math::max);
     String rowFormat = "%-" + nameWidth + "s  %14s  %14s%s\n";
     StringBuilder table = new StringBuilder(rowFormat.formatted("NAME", "POSITION", "LAG", ""));
@@ -129,8 +168,21 @@ public final class SubscriptionCommand {
               subscription.getPosition(),
               subscription.getIsExpired() ? "expired" : Long.toString(subscription.getLag()),
               ControlCharacters.escapeText(formatOptions(subscription))));
+      for (int index = 0; index < subscription.getShardsCount(); index++) {
+        Shard shard = subscription.getShards(index);
+        table.append(
+            rowFormat.formatted(
+                formatShardName(index),
+                shard.getPosition(),
+                subscription.getIsExpired() ? "expired" : Long.toString(shard.getLag()),
+                ""));
+      }
     }
     return table.toString();
+  }
+
+  private static String formatShardName(int index) {
+    return "  shard " + index;
   }
 
   private static String formatOptions(Subscription subscription) {
@@ -172,6 +224,13 @@ public final class SubscriptionCommand {
         subscription.getFilter().getNamesList().forEach(entry.putArray("streams")::add);
         subscription.getFilter().getPrefixesList().forEach(entry.putArray("stream_prefixes")::add);
         entry.put("unlabelled_only", subscription.getFilter().getUnlabelledOnly());
+      }
+      for (Shard shard : subscription.getShardsList()) {
+        entry
+            .withArrayProperty("shards")
+            .addObject()
+            .put("position", shard.getPosition())
+            .put("lag", shard.getLag());
       }
       if (subscription.getMaxLag() > 0) {
         entry

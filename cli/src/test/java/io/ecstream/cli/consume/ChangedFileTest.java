@@ -226,7 +226,8 @@ class ChangedFileTest {
     runWriter(0, ChangedFileTest::commitThreeRows);
     applyChange(Change.MOVE);
 
-    try (OutputState state = OutputState.open(paths, new OutputOwner("cluster", "default", 7))) {
+    try (OutputState state =
+        OutputState.open(paths, new OutputOwner("cluster", "default", 7, null))) {
       ResultFile.open(state, createSubscription(1), ResultFormat.DEFAULT).close();
     }
     assertThat(Files.readString(file)).isEqualTo(HEADER);

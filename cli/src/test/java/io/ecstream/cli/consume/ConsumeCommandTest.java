@@ -189,7 +189,7 @@ class ConsumeCommandTest {
     Path file = directory.resolve("results.csv");
     produceEvents();
     ClientConfig clientConfig = ClientConfigs.create(cluster.getCluster().getConfig());
-    SubscriptionClient client = new SubscriptionClient(clientConfig, "default");
+    SubscriptionClient client = new SubscriptionClient(clientConfig, "default", null);
     // Leaves the state of a run that was killed before its commit.
     try (OutputState state = OutputState.open(OutputPaths.forFile(file), client.getOwner());
         SubscriptionClient.Reader reader = client.openReader();
@@ -315,7 +315,8 @@ class ConsumeCommandTest {
   void opensNoSubscriptionThatWasCreatedAgainSinceTheStart() throws Exception {
     runSuccessfully("subscription", "create", config, "replaced");
     SubscriptionClient client =
-        new SubscriptionClient(ClientConfigs.create(cluster.getCluster().getConfig()), "replaced");
+        new SubscriptionClient(
+            ClientConfigs.create(cluster.getCluster().getConfig()), "replaced", null);
     runSuccessfully("subscription", "delete", config, "replaced");
     runSuccessfully("subscription", "create", config, "replaced");
     try {

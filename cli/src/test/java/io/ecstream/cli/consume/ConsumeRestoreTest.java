@@ -99,7 +99,7 @@ class ConsumeRestoreTest {
             .build();
     try {
       ResultsGrpc.ResultsBlockingStub results = ResultsGrpc.newBlockingStub(channel);
-      long creationToken = new SubscriptionClient(config, "grpc").getOwner().creationToken();
+      long creationToken = new SubscriptionClient(config, "grpc", null).getOwner().creationToken();
       CommitPositionRequest commit =
           CommitPositionRequest.newBuilder()
               .setSubscription("grpc")

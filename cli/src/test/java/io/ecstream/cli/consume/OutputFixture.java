@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 /** The results of a cluster with four events, and the operations of the tests on their outputs. */
 final class OutputFixture {
   static final String HEADER = ResultFormat.DEFAULT.getHeaderLine();
-  static final OutputOwner OWNER = new OutputOwner("cluster", "default", 0);
+  static final OutputOwner OWNER = new OutputOwner("cluster", "default", 0, null);
   static final List<String> ROWS =
       List.of(
           "0,0,0,a,10,1,0.5\n",

@@ -131,11 +131,12 @@ class ResultDirectoryTest {
 
     for (OutputOwner other :
         List.of(
-            new OutputOwner("other", "default", 0),
-            new OutputOwner("cluster", "other", 0),
-            new OutputOwner("cluster", "default", 1))) {
+            new OutputOwner("other", "default", 0, null),
+            new OutputOwner("cluster", "other", 0, null),
+            new OutputOwner("cluster", "default", 0, 0),
+            new OutputOwner("cluster", "default", 1, null))) {
       owner = other;
-      assertRefusal(0, "another cluster or subscription");
+      assertRefusal(0, "another cluster, subscription or shard");
     }
     owner = OWNER;
     runWriter(0, output -> finishRows(output, 0, 1));
@@ -193,7 +194,7 @@ class ResultDirectoryTest {
   @Test
   void namesTheUnfinishedRowsOfADeletedSubscription() throws IOException {
     rotateTwoRowsUntil(Step.RECORD_COMMIT);
-    owner = new OutputOwner("cluster", "default", 1);
+    owner = new OutputOwner("cluster", "default", 1, null);
 
     assertRefusal(2, paths.file() + " has rows that no finished file has");
     assertThat(Files.readString(paths.file())).isEqualTo(joinRows(0, 2));

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
 import io.ecstream.client.Event;
 import io.ecstream.client.EventColumnsBuilder;
 import io.ecstream.client.Producer;
@@ -29,6 +30,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Exports that share the shards of one subscription, and the positions that they store. */
 class ExportSharingTest extends KafkaFixture {
@@ -109,6 +112,8 @@ class ExportSharingTest extends KafkaFixture {
       second.waitForMetric("shards", "4");
       sendEvents(200);
       waitForCommit(first, "4");
+      assertThat(runForFailure("consume", cluster.getConfigOption(), "--subscription", outputTopic))
+          .contains("has 8 shards");
 
       sendSignal(second.process(), "STOP");
       sendEvents(200);
@@ -147,7 +152,49 @@ class ExportSharingTest extends KafkaFixture {
   }
 
   @Test
-  void continuesEachShardAtItsOwnPosition() throws Exception {
+  void finishesACountAlthoughOneExportHasNoStream() throws Exception {
+    Object[] arguments = listExportArguments("--count=" + (firstOffset + 50));
+    try (var first = MonitoredProcess.startCommand(arguments);
+        var second = MonitoredProcess.startCommand(arguments)) {
+      first.waitForMetric("shards", "4");
+      second.waitForMetric("shards", "4");
+      produceEvents(50, ByteString.EMPTY);
+
+      for (MonitoredProcess export : List.of(first, second)) {
+        assertThat(export.process().process().waitFor()).isZero();
+      }
+    }
+    assertThat(cluster.getPosition(outputTopic)).isEqualTo(firstOffset + 50);
+    assertThat(listEventIds(exportRemainingResults()))
+        .isEqualTo(LongStream.range(0, 50).boxed().toList());
+  }
+
+  @Test
+  void refusesAShardThatAnotherConsumerHasAdvancedAndAnotherShardCount() throws Exception {
+    divideSubscription(outputTopic, 8);
+    sendEvents(100);
+    exportRemainingResults();
+    sendEvents(100);
+    runSuccessfully(
+        "consume",
+        cluster.getConfigOption(),
+        "--subscription",
+        outputTopic,
+        "--shard=3",
+        "--until-end");
+
+    assertThat(runForFailure(listExportArguments())).contains("another consumer has advanced");
+    runSuccessfully(listExportArguments("--reconcile"));
+    assertEachResultOnce(exportRemainingResults());
+    runSuccessfully(
+        "subscription", "create", cluster.getConfigOption(), "--at-end", "--shards=3", inputTopic);
+    assertThat(runForFailure(listArguments("export", inputTopic, "--subscription=" + inputTopic)))
+        .contains("has 3 shards, but an export needs 8");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void continuesEachShardAtItsOwnPosition(boolean isDivided) throws Exception {
     runSuccessfully(listExportArguments("--count=0"));
     sendEvents(300);
     List<Result> results = readResults(eventCount);
@@ -155,6 +202,9 @@ class ExportSharingTest extends KafkaFixture {
         var odd = createWriter("/1-of-2")) {
       commitResults(even, results.subList(0, 50), 0x55);
       commitResults(odd, results.subList(0, 200), 0xaa);
+      if (isDivided) {
+        divideSubscription(outputTopic, 8);
+      }
       even.beginTransaction();
       writeResults(even, results.subList(50, 250), formatKeySuffix(0x55), 0x55);
 
@@ -191,8 +241,9 @@ class ExportSharingTest extends KafkaFixture {
     assertEachResultOnce(exportRemainingResults());
   }
 
-  @Test
-  void reconcilesShardsOfWhichOneIsAheadOfARestoredCluster() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reconcilesShardsOfWhichOneIsAheadOfARestoredCluster(boolean isDivided) throws Exception {
     runSuccessfully(listExportArguments("--count=0"));
     sendEvents(300);
     List<Result> results = readResults(eventCount);
@@ -205,12 +256,20 @@ class ExportSharingTest extends KafkaFixture {
       commitResults(even, results.subList(0, 50), 0x55);
       commitResults(odd, lostResults, 0xaa);
     }
+    if (isDivided) {
+      divideSubscription(outputTopic, 8);
+    }
 
     assertThat(runForFailure(listExportArguments())).contains("differs", "--reconcile");
     runSuccessfully(listExportArguments("--reconcile"));
     sendEvents(10);
 
     assertEachResultOnce(exportRemainingResults());
+  }
+
+  private static void divideSubscription(String name, int shardCount) {
+    runSuccessfully(
+        "subscription", "divide", cluster.getConfigOption(), "--shards", shardCount, name);
   }
 
   private FutureTask<Long> startLoad(AtomicBoolean isLoadStopped) {

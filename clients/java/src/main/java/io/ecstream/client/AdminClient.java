@@ -206,6 +206,7 @@ public final class AdminClient implements AutoCloseable {
       throw switch (UnaryCaller.getRejectionCode(e)) {
         case NOT_FOUND -> new UnknownSubscriptionException(subscription);
         case OUT_OF_RANGE -> new OffsetReleasedException(String.valueOf(e.getMessage()));
+        case ALREADY_EXISTS -> new SubscriberFencedException(String.valueOf(e.getMessage()));
         default -> e;
       };
     }

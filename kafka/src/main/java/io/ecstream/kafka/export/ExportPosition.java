@@ -2,12 +2,12 @@ package io.ecstream.kafka.export;
 
 import io.ecstream.kafka.format.ResultJson;
 import io.ecstream.kafka.sharing.Assignment;
+import io.ecstream.protocol.StreamShards;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.apache.kafka.common.utils.Utils;
 
 /** The last {@link PositionRecord} of each shard of an export. */
 final class ExportPosition {
@@ -24,7 +24,7 @@ final class ExportPosition {
    * count, each partition has the results of one shard.
    */
   static int computeShard(byte[] key) {
-    return Utils.toPositive(Utils.murmur2(key)) % SHARD_COUNT;
+    return StreamShards.computeShard(key, key.length, SHARD_COUNT);
   }
 
   /** Applies a record that follows all earlier ones in the topic. */
@@ -88,10 +88,6 @@ final class ExportPosition {
 
   long getNextOffset(int shard) {
     return getRecord(shard).getNextOffset();
-  }
-
-  long getLowestNextOffset(Assignment share) {
-    return share.listShards(SHARD_COUNT).mapToLong(this::getNextOffset).min().orElseThrow();
   }
 
   /** Returns the record of the shard that is furthest ahead. */

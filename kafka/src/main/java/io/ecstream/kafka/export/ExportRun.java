@@ -10,16 +10,16 @@ import io.ecstream.kafka.sharing.Assignment;
 import io.ecstream.kafka.transaction.TransactionInspector;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 
 /**
  * Writes a subscription's results of some shards to a topic, exactly once for {@code
  * read_committed} consumers. Each transaction also writes the last result that it has passed to the
- * {@link PositionTopic}. The subscription is committed afterwards, to the lowest position of all
- * shards, so after a kill it is at or before each position in Kafka.
+ * {@link PositionTopic}. The run's shards of the subscription are committed afterwards, so after a
+ * kill the last commit of each is at or before its position in Kafka.
  */
 final class ExportRun implements AutoCloseable {
-  /** Also the interval at which an idle writer reads the positions of the others. */
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
 
   /** The checks that run while results are copied. */
@@ -60,13 +60,16 @@ final class ExportRun implements AutoCloseable {
       services.binding().bindSubscription(check.subscription());
       ByteString endOffsets = check.position().getHighestRecord().history().sample().endOffsets();
       try (TruncationMonitor monitor = new TruncationMonitor(services, endOffsets);
-          Subscriber subscriber = check.openSubscriber(share);
+          Subscriber subscriber = check.openSubscriber(services.subscription(), share);
           BindingMonitor binding = new BindingMonitor(services.binding(), check.subscription())) {
         new AbortedResults(services, check, share).rewriteResults(writer, monitor.getSample());
         copyResults(subscriber, endOffset, check, new Monitors(compactionCheck, monitor, binding));
       }
     } catch (ClientException e) {
       throw check.translateFailure(e);
+    }
+    if (!share.equals(Assignment.ALL)) {
+      services.subscription().waitForPosition(endOffset);
     }
   }
 
@@ -113,6 +116,8 @@ final class ExportRun implements AutoCloseable {
     ExportPosition position = check.position();
     TruncationMonitor monitor = monitors.truncation();
     ShardSelection selection = new ShardSelection(position, share, check.owner());
+    // The cluster advances no shard past lost events, nor the samples of a writer without results.
+    AtomicBoolean needsOffsetRecord = new AtomicBoolean(!share.equals(Assignment.ALL));
     ResultRecords records =
         new ResultRecords(
             subscriber,
@@ -121,7 +126,10 @@ final class ExportRun implements AutoCloseable {
             endOffset,
             selection::includesResult,
             _ -> false,
-            listener::onSkip);
+            loss -> {
+              needsOffsetRecord.set(true);
+              listener.onSkip(loss);
+            });
     long nextOffset = subscriber.getNextOffset();
     long committedOffset = -1;
     boolean isReadable = KafkaClients.hasReadPermission(services.admin(), options.topic());
@@ -141,27 +149,15 @@ final class ExportRun implements AutoCloseable {
       if (Thread.interrupted()) {
         throw new InterruptedException();
       }
-      long lowestOffset = Math.min(nextOffset, readLowestOffset(position));
-      if (records.isExhausted() && lowestOffset >= Math.min(nextOffset, endOffset)) {
-        if (lastResult != null) {
-          monitor.refreshEndOffsets();
-          writer.writePositions(createPositions.apply(lastResult, monitor.getSample()));
-        }
-        services.binding().bindSubscription(check.subscription());
-        subscriber.commit(Math.max(lowestOffset, committedOffset));
-        return;
-      }
       TopicSample sample = monitor.getSample();
-      monitors.binding().setExportedOffset(lowestOffset);
+      monitors.binding().setExportedOffset(nextOffset);
       long releasableOffset = monitors.binding().getReleasableOffset();
       if (releasableOffset > committedOffset) {
         committedOffset = releasableOffset;
         subscriber.commitAsync(committedOffset);
       }
       monitors.compaction().checkTopicPeriodically();
-      if (records.isExhausted()) {
-        Thread.sleep(POLL_TIMEOUT);
-      } else if (records.pollRecords(POLL_TIMEOUT)) {
+      if (records.pollRecords(POLL_TIMEOUT)) {
         TransactionWriter.Transaction transaction =
             writer.writeTransaction(records, last -> createPositions.apply(last, sample));
         lastResult = transaction.lastResult();
@@ -171,7 +167,24 @@ final class ExportRun implements AutoCloseable {
         if (!isReadable) {
           waitForMarkers();
         }
-      } else if (lastResult != null && !sample.equals(storedSample)) {
+        continue;
+      }
+      long passedOffset = Math.min(subscriber.getNextOffset(), endOffset);
+      boolean hasNewOffset = passedOffset > nextOffset && needsOffsetRecord.getAndSet(false);
+      if (hasNewOffset) {
+        lastResult = ResultJson.encodeOffset(passedOffset - 1);
+        nextOffset = passedOffset;
+      }
+      if (records.isExhausted()) {
+        if (lastResult != null) {
+          monitor.refreshEndOffsets();
+          writer.writePositions(createPositions.apply(lastResult, monitor.getSample()));
+        }
+        services.binding().bindSubscription(check.subscription());
+        subscriber.commit(nextOffset);
+        return;
+      }
+      if (lastResult != null && (hasNewOffset || !sample.equals(storedSample))) {
         // Without further results, no position would have the end offsets after the last ones.
         writer.writePositions(createPositions.apply(lastResult, sample));
         storedSample = sample;
@@ -186,14 +199,5 @@ final class ExportRun implements AutoCloseable {
   private void waitForMarkers() throws InterruptedException {
     TransactionInspector.inspectTopic(services.admin(), options.topic())
         .waitForMarkers(services.kafka().getMarkerTimeout());
-  }
-
-  /** Returns the lowest next offset of all shards, or Long.MAX_VALUE for a sole writer. */
-  private long readLowestOffset(ExportPosition position) {
-    if (share.equals(Assignment.ALL)) {
-      return Long.MAX_VALUE;
-    }
-    services.positionReader().updatePosition(position);
-    return position.getLowestNextOffset(Assignment.ALL);
   }
 }

@@ -5,6 +5,8 @@ import io.ecstream.client.ClientConfig;
 import io.ecstream.client.ClientException;
 import io.ecstream.client.OffsetReleasedException;
 import io.ecstream.client.Subscriber;
+import io.ecstream.client.SubscriberFencedException;
+import io.ecstream.client.UnknownOutcomeException;
 import io.ecstream.kafka.BrokerProbe;
 import io.ecstream.kafka.ConnectorListener;
 import io.ecstream.kafka.KafkaClients;
@@ -168,8 +170,11 @@ public final class KafkaExporter implements AutoCloseable {
     try (ExportRun run = new ExportRun(services, Assignment.ALL)) {
       run.loadMetadata();
     }
-    if (subscription.findSubscription(client.listSubscriptions()).isPresent()) {
-      try (Subscriber subscriber = Subscriber.open(cluster, options.subscription())) {
+    Subscription current = subscription.findSubscription(client.listSubscriptions()).orElse(null);
+    if (current != null) {
+      try (Subscriber subscriber =
+          Subscriber.seekToOffset(
+              cluster, ExportSubscription.selectForInspection(current), current.getPosition())) {
         new ResultRecords(
                 subscriber,
                 options.topic(),
@@ -217,6 +222,7 @@ public final class KafkaExporter implements AutoCloseable {
     @Override
     public boolean runShards(Assignment share) throws InterruptedException {
       lastShare = share;
+      boolean wasDivided = subscription.hasShards();
       try (ExportRun run = new ExportRun(services, share)) {
         runLock.lockInterruptibly();
         try {
@@ -226,14 +232,25 @@ public final class KafkaExporter implements AutoCloseable {
         }
         isComplete = true;
         return true;
-      } catch (KafkaException | IllegalStateException | OffsetReleasedException e) {
-        // A later run releases the results. If something else did, the next run reports that.
-        if (!(e instanceof OffsetReleasedException) && !TransactionalProducer.isFencing(e)) {
+      } catch (KafkaException | IllegalStateException | ClientException e) {
+        if (!isFencing(e, wasDivided)) {
           throw e;
         }
         listener.onWarning("the export was fenced, and continues at its position in Kafka");
         return false;
       }
+    }
+
+    /** A later run also divides the subscription, and releases results. */
+    private boolean isFencing(RuntimeException failure, boolean wasDivided)
+        throws InterruptedException {
+      return switch (failure) {
+        // If something else has released the results, the next run reports that.
+        case OffsetReleasedException _, SubscriberFencedException _ -> true;
+        case UnknownOutcomeException _ -> false;
+        case ClientException _ -> !wasDivided && subscription.hasShards();
+        default -> TransactionalProducer.isFencing(failure);
+      };
     }
 
     @Override

@@ -7,6 +7,7 @@ import com.google.common.primitives.ImmutableLongArray;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.ClientException;
 import io.ecstream.client.Subscriber;
+import io.ecstream.client.SubscriptionPart;
 import io.ecstream.kafka.KafkaClients;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
@@ -36,12 +37,12 @@ final class MatchedRecords {
   private static final Pattern KEY_FORMAT = Pattern.compile("\0matched/([0-9]+)/(.*)/[0-9]+");
 
   private final ClientConfig cluster;
-  private final String subscription;
+  private final SubscriptionPart subscription;
   private final TopicPartition partition;
   private final ImmutableLongArray.Builder addedHashes = ImmutableLongArray.builder();
   private long[] loadedHashes = {};
 
-  MatchedRecords(ClientConfig cluster, String subscription, PositionTopic topic) {
+  MatchedRecords(ClientConfig cluster, SubscriptionPart subscription, PositionTopic topic) {
     this.cluster = cluster;
     this.subscription = subscription;
     this.partition = topic.getPartition();

@@ -3,19 +3,23 @@ package io.ecstream.kafka.export;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.ClientException;
 import io.ecstream.client.EventsSkippedException;
+import io.ecstream.client.OffsetReleasedException;
 import io.ecstream.client.ResultColumns;
 import io.ecstream.client.Subscriber;
+import io.ecstream.client.SubscriptionPart;
 import io.ecstream.config.SubscriptionRequests;
 import io.ecstream.kafka.ConnectorListener;
 import io.ecstream.kafka.format.ResultJson;
 import io.ecstream.kafka.sharing.Assignment;
 import io.ecstream.protocol.v1.ListSubscriptionsResponse;
+import io.ecstream.protocol.v1.Shard;
 import io.ecstream.protocol.v1.Subscription;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import org.apache.kafka.common.header.Header;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Compares an export's position in Kafka with its subscription, so that the export neither skips
@@ -107,23 +111,21 @@ record PositionCheck(
       position.applyRecord(
           new PositionRecord(
               ExportPosition.ALL_SHARDS, 1, lastResult, owner, PositionHistory.UNKNOWN));
-      return;
     }
     checkReconciliation(topic, position);
     // The result that is furthest ahead shows a restore, whichever writer has its shard.
     PositionRecord highest = position.getHighestRecord();
     long lastOffset = highest.getNextOffset() - 1;
-    long ownNextOffset = position.getLowestNextOffset(writer.getShare());
+    Optional<Integer> advancedShard = findAdvancedShard(writer.getShare());
     String problem = null;
-    if (getCommittedOffset() > ownNextOffset) {
-      lastOffset = ownNextOffset - 1;
+    if (advancedShard.isPresent()) {
+      lastOffset = position.getNextOffset(advancedShard.get()) - 1;
       problem =
           "another consumer has advanced the subscription to offset %d. To continue without the results in between, run the export once with --reconcile"
-              .formatted(subscription.getPosition());
+              .formatted(getShard(advancedShard.get()).getPosition());
     } else if (resultCount <= lastOffset) {
       problem = "the cluster has only %d results. %s".formatted(resultCount, RESTORE_REMEDY);
-    } else if (getCommittedOffset() <= lastOffset
-        && !Arrays.equals(readResult(lastOffset), highest.lastResult())) {
+    } else if (getCommittedOffset() <= lastOffset && differsFromCluster(highest)) {
       problem = "that result differs from the cluster's. " + RESTORE_REMEDY;
     }
     if (problem != null) {
@@ -144,14 +146,30 @@ record PositionCheck(
     }
   }
 
-  /** Opens the subscription at the position of {@code share}, unless a restore has discarded it. */
-  Subscriber openSubscriber(Assignment share) throws InterruptedException {
-    long offset = position.getLowestNextOffset(share);
+  /**
+   * Opens the results of {@code share} at their position, unless a restore has discarded it. The
+   * cluster advances a shard without results, so its position in Kafka can be released.
+   */
+  Subscriber openSubscriber(ExportSubscription source, Assignment share)
+      throws InterruptedException {
+    SubscriptionPart part = source.openShards(subscription, share);
+    long offset =
+        share
+            .listShards(ExportPosition.SHARD_COUNT)
+            .mapToLong(
+                shard -> Math.max(position.getNextOffset(shard), getShard(shard).getPosition()))
+            .min()
+            .orElseThrow();
     String token = position.getHighestRecord().history().token();
     // Without a token, checkPosition has compared the last result.
     return token.isEmpty()
-        ? Subscriber.seekToOffset(cluster, subscription.getName(), offset)
-        : Subscriber.open(cluster, subscription.getName(), offset, token);
+        ? Subscriber.seekToOffset(cluster, part, offset)
+        : Subscriber.open(cluster, part, offset, token);
+  }
+
+  /** Returns every result of the subscription, for a subscriber that does not commit. */
+  SubscriptionPart selectForInspection() {
+    return ExportSubscription.selectForInspection(subscription);
   }
 
   /** Replaces a subscriber's advice about its history token with that for an export. */
@@ -167,12 +185,37 @@ record PositionCheck(
     if (position.isEmpty() || position.belongsToOtherCluster(owner.clusterId())) {
       return;
     }
-    long nextOffset = position.getLowestNextOffset(Assignment.ALL);
+    long nextOffset =
+        findAdvancedShard(Assignment.ALL).map(position::getNextOffset).orElse(Long.MAX_VALUE);
     if (getCommittedOffset() > nextOffset) {
       listener.onSkip(
           "offsets %d to %d, which another consumer of subscription '%s' has read"
               .formatted(nextOffset, getCommittedOffset() - 1, subscription.getName()));
     }
+  }
+
+  /**
+   * Returns the shard of {@code share} that another consumer has advanced from the lowest offset.
+   */
+  private Optional<Integer> findAdvancedShard(Assignment share) {
+    return share
+        .listShards(ExportPosition.SHARD_COUNT)
+        .filter(
+            shard ->
+                getShard(shard).getPosition() - getShard(shard).getSkippedCount()
+                    > position.getNextOffset(shard))
+        .boxed()
+        .min(Comparator.comparingLong(position::getNextOffset));
+  }
+
+  /** Without shards, each has the position of the subscription. */
+  private Shard getShard(int shard) {
+    return subscription.getShardsCount() > 0
+        ? subscription.getShards(shard)
+        : Shard.newBuilder()
+            .setPosition(subscription.getPosition())
+            .setSkippedCount(subscription.getSkippedCount())
+            .build();
   }
 
   /** Subscriptions of some streams may share a topic. */
@@ -188,18 +231,26 @@ record PositionCheck(
     }
   }
 
-  /** Returns the subscription's first result from {@code offset} on, or null if none is there. */
-  private byte @Nullable [] readResult(long offset) throws InterruptedException {
-    try (Subscriber subscriber = Subscriber.seekToOffset(cluster, subscription.getName(), offset)) {
+  /** A record without a result has a history token, which {@link #openSubscriber} verifies. */
+  private boolean differsFromCluster(PositionRecord record) throws InterruptedException {
+    if (!ResultJson.isResult(record.lastResult()) && !record.history().token().isEmpty()) {
+      return false;
+    }
+    long offset = record.getNextOffset() - 1;
+    try (Subscriber subscriber = Subscriber.seekToOffset(cluster, selectForInspection(), offset)) {
       while (subscriber.getNextOffset() <= offset) {
         List<ResultColumns> batches = subscriber.poll(POLL_TIMEOUT);
         if (!batches.isEmpty()) {
-          return ResultJson.encodeResult(batches.getFirst().getResult(0));
+          return !Arrays.equals(
+              ResultJson.encodeResult(batches.getFirst().getResult(0)), record.lastResult());
         }
       }
-      return null;
+      return true;
     } catch (EventsSkippedException _) {
-      return null;
+      return true;
+    } catch (OffsetReleasedException _) {
+      // The writer of its shard has made the same check, and has committed that result meanwhile.
+      return false;
     }
   }
 }

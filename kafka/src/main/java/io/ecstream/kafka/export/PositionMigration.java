@@ -61,7 +61,7 @@ final class PositionMigration {
         Subscriber subscriber =
             Subscriber.seekToOffset(
                 check.cluster(),
-                check.owner().subscription(),
+                check.selectForInspection(),
                 position.getHighestRecord().getNextOffset())) {
       TopicSample sample = monitor.getSample();
       if (isReadable) {

@@ -89,13 +89,7 @@ final class PositionReader implements AutoCloseable {
           "Kafka deleted offsets 0 to %d of topic '%s', which may have held the export's position; delete '%2$s', and run the export once with --reconcile"
               .formatted(firstOffset - 1, partition.topic()));
     }
-    consumer.seek(partition, endOffset);
     return position;
-  }
-
-  /** Applies the records that have arrived since {@link #readFinalPosition}, without waiting. */
-  void updatePosition(ExportPosition position) {
-    consumer.poll(Duration.ZERO).forEach(record -> applyRecord(record, position));
   }
 
   @Override

@@ -6,10 +6,12 @@ import com.google.common.hash.Hashing;
 import com.google.common.primitives.ImmutableLongArray;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.Subscriber;
+import io.ecstream.client.SubscriptionPart;
 import io.ecstream.config.SubscriptionRequests;
 import io.ecstream.kafka.ConnectorListener;
 import io.ecstream.kafka.KafkaClients;
 import io.ecstream.kafka.format.ResultJson;
+import io.ecstream.kafka.sharing.Assignment;
 import io.ecstream.protocol.v1.StreamFilter;
 import io.ecstream.protocol.v1.Subscription;
 import java.nio.ByteBuffer;
@@ -79,7 +81,7 @@ final class Reconciler {
     this.owner = check.owner();
     this.topic = check.topic();
     this.resultHeaders = check.createResultHeaders(positionTopic);
-    this.matchedRecords = new MatchedRecords(cluster, owner.subscription(), positionTopic);
+    this.matchedRecords = new MatchedRecords(cluster, check.selectForInspection(), positionTopic);
     this.retentionCheck = new RetentionCheck(check, positionTopic, ownResults);
     this.firstOffset = check.getCommittedOffset();
     this.endOffset = check.resultCount();
@@ -107,7 +109,8 @@ final class Reconciler {
     if (Arrays.stream(exportedCounts).sum() < eventHashes.length) {
       retentionCheck.checkTopic(services.admin());
     }
-    try (Subscriber subscriber = Subscriber.open(cluster, owner.subscription(), firstOffset)) {
+    SubscriptionPart part = services.subscription().openShards(subscription, Assignment.ALL);
+    try (Subscriber subscriber = Subscriber.open(cluster, part, firstOffset, "")) {
       ResultRecords records = createRecords(subscriber, this::skipIfExported);
       while (!records.isExhausted()) {
         if (records.pollRecords(POLL_TIMEOUT)) {
@@ -162,7 +165,8 @@ final class Reconciler {
   private byte[] hashClusterResults() throws InterruptedException {
     byte[] lastResult = ResultJson.encodeOffset(firstOffset - 1);
     ImmutableLongArray.Builder hashes = ImmutableLongArray.builder();
-    try (Subscriber subscriber = Subscriber.open(cluster, owner.subscription(), firstOffset)) {
+    SubscriptionPart part = ExportSubscription.selectForInspection(subscription);
+    try (Subscriber subscriber = Subscriber.open(cluster, part, firstOffset, "")) {
       ResultRecords records = createRecords(subscriber, _ -> false);
       while (!records.isExhausted()) {
         if (records.pollRecords(POLL_TIMEOUT)) {

@@ -108,7 +108,7 @@ final class RetentionCheck {
       long startOffset = startOffsets.get(partition);
       if (startOffset > findLowestOffset(samples, partition) && !hasEarlierResults(partition)) {
         throw new IllegalArgumentException(
-            "topic '%s', partition %d: Kafka has deleted the records below offset %d, which may include results of subscription '%s' from its offset %d on, so --reconcile could repeat them and has written nothing. To continue without the unconsumed results, save them with 'ecstream consume --subscription %4$s --count %d --output FILE' while no events arrive, and run --reconcile --abandon-lost-events. To export all of them, pass a new --topic and --subscription %4$s, the first time with --move"
+            "topic '%s', partition %d: Kafka has deleted the records below offset %d, which may include results of subscription '%s' from its offset %d on, so --reconcile could repeat them and has written nothing. To continue without the unconsumed results, save them with 'ecstream consume --subscription %4$s --count %d --output FILE' while no events arrive, once for each --shard if it has shards, and run --reconcile --abandon-lost-events. To export all of them, pass a new --topic and --subscription %4$s, the first time with --move"
                 .formatted(
                     check.topic(),
                     partition,

@@ -4,7 +4,10 @@ import io.ecstream.kafka.format.ResultJson;
 import io.ecstream.kafka.sharing.Assignment;
 import java.util.Arrays;
 
-/** The results that one writer must write: those of its shards, each from its own position on. */
+/**
+ * The results of its shards that a writer must write. Its subscriber starts at the lowest of their
+ * positions, and so repeats results of the shards that are ahead.
+ */
 final class ShardSelection {
   private final long[] firstOffsets = new long[ExportPosition.SHARD_COUNT];
   private final long highestFirstOffset;
@@ -15,7 +18,12 @@ final class ShardSelection {
     Arrays.setAll(
         firstOffsets,
         shard -> share.includesShard(shard) ? position.getNextOffset(shard) : Long.MAX_VALUE);
-    this.highestFirstOffset = Arrays.stream(firstOffsets).max().orElseThrow();
+    this.highestFirstOffset =
+        share
+            .listShards(firstOffsets.length)
+            .mapToLong(position::getNextOffset)
+            .max()
+            .orElseThrow();
     this.writerLimit = position.getWriterLimit();
     this.owner = owner;
   }

@@ -388,7 +388,7 @@ public final class MetadataState {
               limits,
               order.getCheckpoint().getNextOffset());
       case SKIP_RESULTS -> subscriptions.skipResults(command.getSkipResults(), sinkPairs);
-      case OPEN_SHARDS -> subscriptions.openShards(command.getOpenShards());
+      case OPEN_SHARDS -> subscriptions.openShards(command.getOpenShards(), limits);
       case DIVIDE_SUBSCRIPTION ->
           subscriptions.divideSubscription(command.getDivideSubscription(), limits);
       case DELETE_SUBSCRIPTION -> subscriptions.deleteSubscription(command.getDeleteSubscription());

@@ -35,6 +35,7 @@ public final class SubscriptionTable {
 
   private final ResultSpans spans;
   private final RecentTokens creationTokens;
+  private final RecentTokens readerTokens;
   private final PermanentTokens permanentTokens;
   private long leasedOffset = Long.MAX_VALUE;
 
@@ -51,6 +52,7 @@ public final class SubscriptionTable {
         .forEach(stored -> restoreSubscription(stored, snapshot));
     spans = new ResultSpans(snapshot);
     creationTokens = new RecentTokens(snapshot.getCreationTokens());
+    readerTokens = new RecentTokens(snapshot.getReaderTokens());
     permanentTokens = new PermanentTokens(snapshot.getPermanentCreationTokens());
   }
 
@@ -70,6 +72,7 @@ public final class SubscriptionTable {
       }
     }
     creationTokens.toMessage().ifPresent(snapshot::setCreationTokens);
+    readerTokens.toMessage().ifPresent(snapshot::setReaderTokens);
     permanentTokens.toMessage().ifPresent(snapshot::setPermanentCreationTokens);
     spans.writeSnapshot(snapshot);
   }
@@ -294,7 +297,7 @@ public final class SubscriptionTable {
     return new Outcome.Answered(response.setLag(getEndOffset() - response.getPosition()).build());
   }
 
-  Outcome openShards(OpenShards command) {
+  Outcome openShards(OpenShards command, MetadataLimits limits) {
     OpenShardsRequest request = command.getRequest();
     String name = request.getSubscription();
     Status status =
@@ -305,20 +308,21 @@ public final class SubscriptionTable {
       return new Outcome.Failed(status);
     }
     SubscriptionState subscription = getSubscription(name);
-    if (!subscription
-            .listReaderTokens(request.getShardIndexesList())
-            .equals(command.getReplacedReaderTokensList())
-        && !subscription
-            .checkShards(request.getShardIndexesList(), request.getReaderToken())
-            .isOk()) {
-      return new Outcome.Failed(
-          Status.ABORTED.withDescription(
-              "another reader has opened a shard of subscription '%s' during this call"
-                  .formatted(name)));
+    List<Integer> shardIndexes = request.getShardIndexesList();
+    long token = request.getReaderToken();
+    Status otherReader = subscription.checkShards(shardIndexes, token);
+    if (!otherReader.isOk()) {
+      if (!subscription
+          .listReaderTokens(shardIndexes)
+          .equals(command.getReplacedReaderTokensList())) {
+        return new Outcome.Failed(Status.ABORTED.withDescription(otherReader.getDescription()));
+      }
+      // A further attempt of a reader that has been fenced must not fence its successor.
+      if (readerTokens.recordAttempt(token, limits.getMaxRecentTokens())) {
+        return new Outcome.Failed(otherReader);
+      }
+      subscription.selectPositions(shardIndexes).forEach(shard -> shard.setReaderToken(token));
     }
-    subscription
-        .selectPositions(request.getShardIndexesList())
-        .forEach(position -> position.setReaderToken(request.getReaderToken()));
     return new Outcome.Answered(describeSubscription(subscription).build());
   }
 

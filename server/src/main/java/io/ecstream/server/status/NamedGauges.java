@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 final class NamedGauges {
   private final MultiGauge gauge;
   private final String tagKey;
-  private volatile Map<String, Double> valuesByName = Map.of();
+  private volatile Map<Tags, Double> valuesByTags = Map.of();
 
   NamedGauges(MeterRegistry registry, String metricName, String tagKey, String description) {
     gauge = MultiGauge.builder(metricName).description(description).register(registry);
@@ -23,16 +23,25 @@ final class NamedGauges {
 
   /** Adds and removes series, so that each of {@code items} has one. */
   <T> void replaceSeries(List<T> items, Function<T, String> name, ToDoubleFunction<T> value) {
-    Set<String> previousNames = valuesByName.keySet();
-    valuesByName = items.stream().collect(Collectors.toMap(name, value::applyAsDouble));
-    if (!valuesByName.keySet().equals(previousNames)) {
+    replaceSeries(items, name, _ -> Tags.empty(), value);
+  }
+
+  /** Like {@link #replaceSeries(List, Function, ToDoubleFunction)}, with further tags. */
+  <T> void replaceSeries(
+      List<T> items, Function<T, String> name, Function<T, Tags> tags, ToDoubleFunction<T> value) {
+    Set<Tags> previousTags = valuesByTags.keySet();
+    valuesByTags =
+        items.stream()
+            .collect(
+                Collectors.toMap(
+                    item -> tags.apply(item).and(tagKey, name.apply(item)), value::applyAsDouble));
+    if (!valuesByTags.keySet().equals(previousTags)) {
       gauge.register(
-          valuesByName.keySet().stream().<MultiGauge.Row<?>>map(this::createRow).toList());
+          valuesByTags.keySet().stream().<MultiGauge.Row<?>>map(this::createRow).toList());
     }
   }
 
-  private MultiGauge.Row<?> createRow(String name) {
-    return MultiGauge.Row.of(
-        Tags.of(tagKey, name), () -> valuesByName.getOrDefault(name, Double.NaN));
+  private MultiGauge.Row<?> createRow(Tags tags) {
+    return MultiGauge.Row.of(tags, () -> valuesByTags.getOrDefault(tags, Double.NaN));
   }
 }

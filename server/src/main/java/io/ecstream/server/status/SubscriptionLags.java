@@ -5,10 +5,13 @@ import io.ecstream.protocol.v1.Subscription;
 import io.ecstream.server.status.ClusterStatus.SubscriptionLag;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** The subscriptions with the highest lag, each with a gauge. */
+/** The subscriptions with the highest lag, each with a gauge, and the gauges of shards. */
 final class SubscriptionLags {
   /** The limit on new subscriptions. Only metadata that 0.2.0 stored can have more. */
   static final int MAX_LISTED_COUNT = 1024;
@@ -18,7 +21,10 @@ final class SubscriptionLags {
           .reversed()
           .thenComparing(Subscription::getName);
 
+  private record ShardLag(String subscription, int index, long lag) {}
+
   private final NamedGauges gauges;
+  private final NamedGauges shardGauges;
   private List<SubscriptionLag> highestLags = List.of();
   private int totalCount;
   private volatile long expiredCount;
@@ -30,6 +36,12 @@ final class SubscriptionLags {
             "ecstream.subscription.lag.events",
             "subscription",
             "Committed events that the subscription has not consumed");
+    shardGauges =
+        new NamedGauges(
+            registry,
+            "ecstream.shard.lag.events",
+            "subscription",
+            "Committed events, of all shards, from the shard's position on");
     Gauge.builder("ecstream.expired.subscriptions", () -> expiredCount)
         .description("Subscriptions that have exceeded their max_lag and receive no results")
         .register(registry);
@@ -46,6 +58,11 @@ final class SubscriptionLags {
                         entry.getName(), entry.getPosition(), entry.getLag(), entry.getIsExpired()))
             .toList();
     gauges.replaceSeries(highestLags, SubscriptionLag::name, entry -> (double) entry.lag());
+    shardGauges.replaceSeries(
+        subscriptions.stream().flatMap(SubscriptionLags::streamShardLags).toList(),
+        ShardLag::subscription,
+        shard -> Tags.of("shard", Integer.toString(shard.index())),
+        shard -> (double) shard.lag());
   }
 
   List<SubscriptionLag> getHighestLags() {
@@ -54,5 +71,13 @@ final class SubscriptionLags {
 
   int getTotalCount() {
     return totalCount;
+  }
+
+  private static Stream<ShardLag> streamShardLags(Subscription subscription) {
+    return IntStream.range(0, subscription.getShardsCount())
+        .mapToObj(
+            index ->
+                new ShardLag(
+                    subscription.getName(), index, subscription.getShards(index).getLag()));
   }
 }

@@ -28,14 +28,20 @@ class ConfiguredSubscriptionTest {
                         .setName("dispatch")
                         .setFilter(filter)
                         .setMaxLag(9)
+                        .setShardCount(2)
                         .build()));
     MetadataState state = new MetadataState();
     state.applyProposal(proposal.build().toByteString());
 
     assertThat(
             MetadataState.fromSnapshot(state.toSnapshot()).getSubscriptions().listSubscriptions())
-        .extracting(Subscription::getName, Subscription::getFilter, Subscription::getMaxLag)
+        .extracting(
+            Subscription::getName,
+            Subscription::getFilter,
+            Subscription::getMaxLag,
+            Subscription::getShardsCount)
         .containsExactly(
-            tuple("all", StreamFilter.getDefaultInstance(), 0L), tuple("dispatch", filter, 9L));
+            tuple("all", StreamFilter.getDefaultInstance(), 0L, 0),
+            tuple("dispatch", filter, 9L, 2));
   }
 }

@@ -83,11 +83,13 @@ final class SubscriptionShardsTest {
   void aDelayedOpeningFencesNoLaterReader() {
     createWithResults(createRequest(2));
     OpenShards delayed = createOpening(7, 1);
-    getResponse(table.openShards(delayed), Subscription.class);
-    getResponse(table.openShards(delayed), Subscription.class);
+    getResponse(table.openShards(delayed, limits), Subscription.class);
+    getResponse(table.openShards(delayed, limits), Subscription.class);
     openShards(8, 1);
+    restoreSnapshot();
 
-    assertFailure(table.openShards(delayed), Code.ABORTED, "another reader");
+    assertFailure(table.openShards(delayed, limits), Code.ABORTED, "another reader");
+    assertFailure(table.openShards(createOpening(7, 1), limits), Code.ALREADY_EXISTS, "shard 1");
     getResponse(commitPosition(9, 8, 1), Subscription.class);
   }
 
@@ -194,7 +196,8 @@ final class SubscriptionShardsTest {
   }
 
   private void openShards(long readerToken, Integer... shardIndexes) {
-    getResponse(table.openShards(createOpening(readerToken, shardIndexes)), Subscription.class);
+    getResponse(
+        table.openShards(createOpening(readerToken, shardIndexes), limits), Subscription.class);
   }
 
   private SubscriptionReader createReader(long readerToken, Integer... shardIndexes) {

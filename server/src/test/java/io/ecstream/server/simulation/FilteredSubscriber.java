@@ -1,8 +1,6 @@
 package io.ecstream.server.simulation;
 
 import io.ecstream.config.NodeRole;
-import io.ecstream.protocol.Columns;
-import io.ecstream.protocol.EventView;
 import io.ecstream.protocol.v1.CommitPositionRequest;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
 import io.ecstream.protocol.v1.HistoryToken;
@@ -11,16 +9,12 @@ import io.ecstream.protocol.v1.StreamFilter;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.Subscription;
 import io.ecstream.server.metadata.SubscriptionState;
-import io.ecstream.server.results.ResultStore;
 import io.ecstream.server.sink.ClientConnection;
 import io.ecstream.server.sink.SinkRole;
 import io.ecstream.verify.check.Invariant;
 import io.grpc.Status;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,16 +23,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class FilteredSubscriber implements SimulatedReceiver.Reader {
   private static final long TICK_NANOS = 20_000_000;
-
-  private record Row(
-      long offset,
-      long batch,
-      long modelVersion,
-      String stream,
-      String id,
-      double label,
-      double servedPrediction,
-      long predictionBits) {}
 
   private final SimulatedCluster cluster;
   private final CreateSubscriptionRequest options;
@@ -167,8 +151,13 @@ final class FilteredSubscriber implements SimulatedReceiver.Reader {
 
   @Override
   public void onResults(List<ResultBatch> runs, long endOffset) {
-    List<Row> actual = runs.stream().flatMap(FilteredSubscriber::streamRows).toList();
-    List<Row> expected = listExpectedRows(nextOffset, endOffset);
+    List<ResultRow> actual = runs.stream().flatMap(ResultRow::streamRows).toList();
+    List<ResultRow> expected =
+        ResultRow.listExpectedRows(
+            cluster,
+            nextOffset,
+            endOffset,
+            stream -> ResultRow.matchesFilter(options.getFilter(), stream));
     Invariant.RESULTS_MATCH_EVENTS.requireCondition(
         actual.equals(expected),
         () -> "%s got %s, expected %s".formatted(options.getName(), actual, expected));
@@ -205,40 +194,5 @@ final class FilteredSubscriber implements SimulatedReceiver.Reader {
         .getSubscriptions()
         .findSubscription(options.getName())
         .orElseThrow();
-  }
-
-  private List<Row> listExpectedRows(long startOffset, long endOffset) {
-    List<Row> rows = new ArrayList<>();
-    long offset = startOffset;
-    while (offset < endOffset) {
-      ResultBatch batch = cluster.history.getExpectedResults().getBatchAt(offset);
-      EventView events = new EventView(batch.getEvents());
-      for (; offset < Math.min(endOffset, ResultStore.getEndOffset(batch)); offset++) {
-        int row = (int) (offset - batch.getFirstOffset());
-        String stream = events.getStream(row);
-        if (options.getFilter().getNamesList().contains(stream)
-            || options.getFilter().getPrefixesList().stream().anyMatch(stream::startsWith)) {
-          rows.add(readRow(batch, events, row));
-        }
-      }
-    }
-    return rows;
-  }
-
-  private static Stream<Row> streamRows(ResultBatch run) {
-    EventView events = new EventView(run.getEvents());
-    return IntStream.range(0, Columns.countResults(run)).mapToObj(row -> readRow(run, events, row));
-  }
-
-  private static Row readRow(ResultBatch rows, EventView events, int row) {
-    return new Row(
-        rows.getFirstOffset() + row,
-        rows.getBatch(),
-        rows.getModelVersion(),
-        events.getStream(row),
-        events.formatId(row),
-        events.getLabel(row),
-        events.getServedPrediction(row),
-        Columns.viewColumn(rows.getPredictions()).getLong(row * Long.BYTES));
   }
 }

@@ -75,6 +75,31 @@ final class Simulation {
     return new Simulation(seed, Scenario::drawScenario, Workload.Variant.STREAM_FILTERS);
   }
 
+  /**
+   * Returns a run with {@link ShardSubscriber}s on one to three sink pairs. With an odd seed,
+   * members join and leave under any faults.
+   */
+  static Simulation createWithShards(long seed) {
+    Simulation simulation =
+        new Simulation(
+            seed,
+            random ->
+                (seed % 2 == 0
+                        ? Scenario.drawScenario(random)
+                        : Scenario.drawScenario(random, Kind.CHAOS))
+                    .withSinkPairs(random.nextInt(1, 4)),
+            Workload.Variant.SHARDS);
+    if (seed % 2 != 0) {
+      simulation.members.startRandomChanges(/* mayStopProcessors= */ true);
+    }
+    // Consecutive backups hold results, so the input would not drain through a small backlog.
+    if (simulation.cluster.config.settings().maxBacklogBytes() >= 2 << 20
+        && simulation.scenario.kind() == Kind.CHAOS) {
+      new BackupAdministrator(simulation.cluster).makeCalls();
+    }
+    return simulation;
+  }
+
   /** Returns a run with two to four sink pairs. The seed also chooses the workload. */
   static Simulation createWithSinkPairs(long seed) {
     return new Simulation(
@@ -246,6 +271,10 @@ final class Simulation {
         Invariant.OUTPUT_RESUMES,
         "the end of every filtered subscription",
         () -> workload.filteredSubscribers.stream().allMatch(FilteredSubscriber::isFinished));
+    awaitCondition(
+        Invariant.OUTPUT_RESUMES,
+        "the end of every shard, and the fencing of its replaced readers",
+        () -> workload.shardSubscribers.stream().allMatch(ShardSubscriber::isFinished));
     awaitCondition(
         Invariant.NODES_RECOVER, "the end of every change of the members", members::isFinished);
     awaitCondition(

@@ -62,6 +62,11 @@ final class SimulationTest {
   }
 
   @Test
+  void keepsEveryPromiseWithShardsWhoseReadersAreReplaced() throws InterruptedException {
+    runSeeds("0..19", Simulation::createWithShards);
+  }
+
+  @Test
   void keepsEveryPromiseWithSeveralSinkPairs() throws InterruptedException {
     runSeeds("0..59", Simulation::createWithSinkPairs);
   }

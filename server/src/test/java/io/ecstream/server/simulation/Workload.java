@@ -1,5 +1,6 @@
 package io.ecstream.server.simulation;
 
+import io.ecstream.protocol.v1.CreateSubscriptionRequest;
 import io.ecstream.protocol.v1.StreamFilter;
 import io.ecstream.server.simulation.Scenario.Kind;
 import java.util.ArrayList;
@@ -15,12 +16,14 @@ final class Workload {
     JOB_UPDATES,
     SCALING_UPDATES,
     STREAM_FILTERS,
+    SHARDS,
     PACKABLE_EVENTS
   }
 
   final List<ModelProducer> producers = new ArrayList<>();
   final List<ModelSubscriber> subscribers = new ArrayList<>();
   final List<FilteredSubscriber> filteredSubscribers = new ArrayList<>();
+  final List<ShardSubscriber> shardSubscribers = new ArrayList<>();
   private final Administrator administrator;
 
   Workload(SimulatedCluster cluster, Kind kind, TimingChecker timing) {
@@ -50,6 +53,8 @@ final class Workload {
     }
     if (variant == Variant.STREAM_FILTERS) {
       addFilteredSubscribers(cluster);
+    } else if (variant == Variant.SHARDS) {
+      addShardSubscribers(cluster);
     }
     administrator =
         variant == Variant.JOB_UPDATES || variant == Variant.SCALING_UPDATES
@@ -71,10 +76,29 @@ final class Workload {
     producers.forEach(ModelProducer::stopGenerating);
     administrator.stop();
     filteredSubscribers.forEach(FilteredSubscriber::stopPausing);
+    shardSubscribers.forEach(ShardSubscriber::stopReplacingReaders);
   }
 
   boolean isInputFinished() {
     return producers.stream().allMatch(ModelProducer::isFinished) && administrator.isFinished();
+  }
+
+  /** Some shards of "sparse" have no stream, and the reader of "divided" has no filter. */
+  private void addShardSubscribers(SimulatedCluster cluster) {
+    var single = CreateSubscriptionRequest.newBuilder().setName("single").setShardCount(2);
+    var sparse =
+        CreateSubscriptionRequest.newBuilder()
+            .setName("sparse")
+            .setFilter(StreamFilter.newBuilder().addNames("s1").addNames("s7"))
+            .setShardCount(4);
+    var divided = CreateSubscriptionRequest.newBuilder().setName("divided");
+    shardSubscribers.addAll(
+        List.of(
+            new ShardSubscriber(cluster, single, 2, 0),
+            new ShardSubscriber(cluster, single, 2, 1),
+            new ShardSubscriber(cluster, sparse, 4, 0, 2),
+            new ShardSubscriber(cluster, sparse, 4, 1, 3),
+            new ShardSubscriber(cluster, divided, 3, 0, 1, 2)));
   }
 
   private void addFilteredSubscribers(SimulatedCluster cluster) {

@@ -25,6 +25,22 @@ class SubscriptionLagsTest {
     assertThat(registry.scrape().lines()).contains("ecstream_expired_subscriptions 1.0");
   }
 
+  @Test
+  void exportsTheLagOfEachShard() {
+    PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    Subscription.Builder subscription = Subscription.newBuilder().setName("orders").setLag(7);
+    subscription.addShardsBuilder().setLag(2);
+    subscription.addShardsBuilder().setLag(7);
+
+    new SubscriptionLags(registry).replaceSubscriptions(List.of(subscription.build()));
+
+    assertThat(registry.scrape().lines())
+        .contains(
+            "ecstream_subscription_lag_events{subscription=\"orders\"} 7.0",
+            "ecstream_shard_lag_events{shard=\"0\",subscription=\"orders\"} 2.0",
+            "ecstream_shard_lag_events{shard=\"1\",subscription=\"orders\"} 7.0");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1024, 20_000})
   void exportsOnlyTheHighestLags(int subscriptionCount) {
