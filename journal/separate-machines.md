@@ -53,3 +53,22 @@ Flights, 160 processors on 40 machines with 2 of every group down, and 32 produc
 - The acknowledgement alone misses 200 ms. A producer hedges after 25 ms plus twice the usual latency, and the hedge then takes that latency again. So each ms before the commit costs three in the tail.
 - The worst second at 10 million, 480, had ordinary acknowledgements. Both sinks of one pair had steal in that run, 4.2 and 2.0 cores, and the order still gave that pair a quarter of the events.
 - Producers did leave the two sources with a steal of 3.6 and 2.4 cores: they kept 0.09 and 0.39 million events/s, of an equal part of 0.63.
+
+## Early dispatch and shorter runs, each alone
+
+The noise of a fleet changes from minute to minute, so one run of 150 s at 10 million flights/s switched between five variants by the clock, every 6 s. The first second of each period is left out.
+The build was the first with [early dispatch](early-dispatch.md), with those switches and a trace of every run added. Generators had 4 cores. The first two columns are medians over 25 seconds.
+
+| Variant | p50 | A second's p99.9 | From a run's oldest request to its commit: p50 | p99.9 |
+| --- | --- | --- | --- | --- |
+| Dispatch after the commit, runs of 30 ms | 98 | 211 | 50 | 138 |
+| Early dispatch | 75 | 172 | 51 | 126 |
+| And runs of 15 ms | 65 | 147 | 34 | 106 |
+| And producers that hedge after 10 ms plus 1.5 times the latency, with a budget of 20% | 64 | 154 | 34 | 103 |
+| And the same for copies | 66 | 156 | 35 | 99 |
+
+- Both changes gain, and 99.9% of the early dispatches were used. Waiting for their messages to be sent delayed a proposal by at most 4 ms at the p99.9.
+- **Earlier hedges gain nothing,** although producers changed their source seven times as often. The guess that the hedge's threshold makes the tail was wrong. They were not kept.
+- The whole run had a p99.9 of 2,058, from two episodes of 16 and 10 s with ordinary acknowledgements and ordinary stages. In both, the checker's machine lost 3 to 4 cores to steal.
+  Its subscriber reads on one thread, which needs 0.6 cores at this rate, and it read only 7.3 to 8.4 million results a second. Its races for late results meanwhile added a third to its traffic.
+- The sinks' role threads used 0.5 to 0.7 cores. A sink that lost 4 cores to steal fell behind for up to 16 s, and its partner covered for it.
