@@ -95,3 +95,17 @@ A file's profile has no such cause: sorting, hashing the keys and the check for 
 
 64 variants of a sent file, as spreadsheets and other tools save it, went through `produce` and `replay`. 33 were recognized as that file, with nothing to send and agreeing bits.
 Two had an empty or absent stream column and were sent as other events. The others sent nothing: they had no rows, or were refused with a line, for an invalid value or as an overlap with a changed stream or value.
+
+## Labels that are filled into committed rows
+
+A key includes whether the row has a label, but the cursor's hash of the ids did not. So `--skip-committed` took a filled label for a corrected value, skipped the row by count, and never sent the label.
+An index that was rebuilt from that file then counted the labelled key as committed, so a later file with the label lost it too.
+
+The cursor now has a 64-bit hash of which rows have a label. If that differs, no row is skipped by count: a file with ids is skipped by keys, and any other input is refused.
+
+| Rejected | Why |
+| --- | --- |
+| Adding the labels to the hash of the ids | It covers neither files without ids nor `--producer-id`, which allows other ids |
+| A count of labelled rows, so that removing a label could stay a correction | One removed and one filled label cancel, and the filled one is lost |
+
+So a row whose label is removed is now sent again, as an unlabelled event. It always was when it came in another file.

@@ -85,7 +85,7 @@ record EventChecksums(long sum, long weightedSum) {
     return state * MULTIPLIER;
   }
 
-  private static long mixValue(long state, long value) {
+  static long mixValue(long state, long value) {
     return Long.rotateLeft((state ^ value) * MULTIPLIER, 29);
   }
 }

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * int8      format version, 15
  * int64     emptyRows.start + 1; 0 stands for the committed sequence
  * int8      emptyRows.hasEvents
- * byte[15]  zeros, not read
+ * int64     labelPresenceHash
+ * byte[7]   zeros, not read
  * byte[16]  prefixHash                   format version 1 ends here
  * int64     checksums.sum
  * int64     checksums.weightedSum        format version 3 ends here
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  * @param textIdHash covers the text ids as they are
  * @param idsHash covers only the streams and ids; {@link #NO_IDS_HASH} without an id column, and in
  *     earlier format versions
+ * @param labelPresenceHash {@link LabelPresenceDigest#UNKNOWN_HASH} in earlier format versions
  * @param progress in earlier format versions, its token is the start of {@code prefixHash}
  */
 record InputCursor(
@@ -48,6 +50,7 @@ record InputCursor(
     @Nullable ColumnState columns,
     ByteString textIdHash,
     ByteString idsHash,
+    long labelPresenceHash,
     InputProgress progress,
     List<EpochStart> epochStarts,
     boolean hasEarlierFormat) {
@@ -69,6 +72,7 @@ record InputCursor(
 
   private static final int FORMAT_VERSION = 15;
   private static final int FIRST_VERSION_WITH_EMPTY_ROWS = 9;
+  private static final int LABEL_PRESENCE_OFFSET = 10;
   private static final int PREFIX_HASH_OFFSET = 25;
   private static final int CHECKSUMS_OFFSET = PREFIX_HASH_OFFSET + PrefixDigest.HASH_BYTES;
   private static final int COLUMNS_OFFSET = CHECKSUMS_OFFSET + 2 * Long.BYTES;
@@ -96,6 +100,7 @@ record InputCursor(
           null,
           cursor,
           NO_IDS_HASH,
+          LabelPresenceDigest.UNKNOWN_HASH,
           new InputProgress(sequence, 0),
           List.of(),
           false);
@@ -139,6 +144,9 @@ record InputCursor(
         columns,
         textIdHash,
         idsHash,
+        version == FORMAT_VERSION
+            ? fields.getLong(LABEL_PRESENCE_OFFSET)
+            : LabelPresenceDigest.UNKNOWN_HASH,
         progress,
         epochStarts,
         version != FORMAT_VERSION);
@@ -153,6 +161,7 @@ record InputCursor(
             .put((byte) FORMAT_VERSION)
             .putLong(emptyRows.start() + 1)
             .put((byte) (emptyRows.hasEvents() ? 1 : 0))
+            .putLong(labelPresenceHash)
             .position(PREFIX_HASH_OFFSET)
             .put(prefixHash.toByteArray())
             .putLong(sums.sum())

@@ -22,6 +22,9 @@ import java.util.stream.Collectors;
  * @param isNamed whether the user has named the producer id, so that their ids may differ too
  */
 record InputMatcher(EventCsvReader reader, boolean skipsChangedRows, boolean isNamed) {
+  private static final String SKIP_BY_KEYS_ADVICE =
+      "To send only the rows that no input has committed, pass --skip-committed with a regular file, on a machine whose index has that producer's input";
+
   /** A producer id, and the columns with which it may have read the input. */
   record Candidate(InputLayout layout, CommittedState state) {
     InputCursor parseCursor() {
@@ -63,13 +66,13 @@ record InputMatcher(EventCsvReader reader, boolean skipsChangedRows, boolean isN
 
   /**
    * Returns the candidate that has committed the longest prefix of a file, or with {@code
-   * skipsChangedRows} one with the same ids.
+   * skipsChangedRows} one with the same keys.
    */
   Optional<Candidate> findPrefixCandidate(List<Candidate> candidates)
       throws IOException, InterruptedException {
     Optional<Candidate> candidate = findLongestPrefix(candidates, InputPosition::matchesCursor);
     return candidate.isEmpty() && skipsChangedRows
-        ? findLongestPrefix(candidates, InputPosition::matchesIds)
+        ? findLongestPrefix(candidates, InputPosition::matchesKeys)
         : candidate;
   }
 
@@ -114,12 +117,20 @@ record InputMatcher(EventCsvReader reader, boolean skipsChangedRows, boolean isN
           (hasAllRows
                   ? describeDifference(position, state) + ", and so do the ids"
                   : "it has only " + position.getEventCount())
-              + ". Nothing was sent. To send only the rows that no input has committed, pass --skip-committed with a regular file, on a machine whose index has that producer's input";
+              + ". Nothing was sent. "
+              + SKIP_BY_KEYS_ADVICE;
     } else if (!hasAllRows) {
       difference = "it has only %d. Nothing was sent".formatted(position.getEventCount());
+    } else if (position.hasOtherLabelledRows(cursor)) {
+      difference =
+          describeDifference(position, state)
+              + ", and a row has gained or lost its label, which makes it another event. Nothing was sent. "
+              + (!isNamed && position.layout.canCompareIds(cursor)
+                  ? SKIP_BY_KEYS_ADVICE
+                  : "Put the newly labelled rows and the later rows in a new file");
     } else if (!isNamed && mayHaveMovedRows(position, state)) {
       difference =
-          "%s, and the cursor of an earlier release does not show whether rows were inserted, removed or moved. Nothing was sent. To send only the rows that are not committed, run produce here on the input as it was sent, and then on this one, as a regular file, with --skip-committed. If only values were corrected, pass --skip-committed --producer-id %s"
+          "%s, and the cursor of an earlier release does not show whether rows were inserted, removed or moved, or have gained a label. Nothing was sent. To send only the rows that are not committed, run produce here on the input as it was sent, and then on this one, as a regular file, with --skip-committed. If only values were corrected, pass --skip-committed --producer-id %s"
               .formatted(describeDifference(position, state), state.producerId());
     } else if (skipsChangedRows) {
       return false;

@@ -45,6 +45,7 @@ final class InputPosition {
   private final PrefixDigest digest = new PrefixDigest();
   private final AddedFeatureDigest addedDigest;
   private final TextIdDigest textIdDigest = new TextIdDigest();
+  private final LabelPresenceDigest labelPresence = new LabelPresenceDigest();
   private final boolean acceptsUnterminatedLine;
   private EventChecksums checksums = EventChecksums.EMPTY;
   private @Nullable EventColumns untakenEvents;
@@ -229,6 +230,7 @@ final class InputPosition {
         ForkJoinTask.adapt(() -> EventChecksums.hashEvents(hashedEvents)).fork();
     digest.addEvents(hashedEvents);
     addedDigest.addEvents(events);
+    labelPresence.addEvents(events);
     textIdDigest.addEvents(events, firstIndex);
     checksums = checksums.addEvents(checksumTask.join(), firstIndex);
     return events;
@@ -270,6 +272,7 @@ final class InputPosition {
         columns,
         hashTextIds(),
         layout.hasIdColumn() ? digest.computeIdsHash() : InputCursor.NO_IDS_HASH,
+        labelPresence.getHash(),
         new InputProgress(getEventCount(), token),
         epochStarts,
         false);
@@ -287,6 +290,20 @@ final class InputPosition {
   /** Returns whether {@code cursor} is known to have the streams and ids of the taken events. */
   boolean matchesIds(InputCursor cursor) {
     return layout.canCompareIds(cursor) && cursor.idsHash().equals(digest.computeIdsHash());
+  }
+
+  /** Like {@link #matchesIds}, and the same events must have a label. */
+  boolean matchesKeys(InputCursor cursor) {
+    return matchesIds(cursor) && !hasOtherLabelledRows(cursor);
+  }
+
+  /** Returns whether a taken event is known to have gained or lost a label since {@code cursor}. */
+  boolean hasOtherLabelledRows(InputCursor cursor) {
+    ColumnState columns = cursor.columns();
+    return columns != null
+        && columns.namesHash() == layout.hashColumnNames()
+        && cursor.labelPresenceHash() != LabelPresenceDigest.UNKNOWN_HASH
+        && cursor.labelPresenceHash() != labelPresence.getHash();
   }
 
   /** Like {@link #matchesCursor}, but compares an id such as 007 as its integer. */

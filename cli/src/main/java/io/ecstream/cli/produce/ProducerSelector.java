@@ -36,7 +36,7 @@ record ProducerSelector(InputRegistry registry, InputMatcher matcher, Path index
       if (candidate.isPresent()) {
         return candidate;
       }
-      // Rows were inserted, removed or moved, so the committed ones are skipped by their keys.
+      // Rows were inserted, removed, moved or labelled, so the committed ones are skipped by keys.
       if (mustVerifySkip && canSkipByKeys(candidates)) {
         return selectNewProducer(layouts.getFirst(), candidates);
       }

@@ -115,6 +115,36 @@ class InputOverlapTest {
   }
 
   @Test
+  void sendsTheLabelsThatWereFilledIntoCommittedRows() throws IOException {
+    String rows = "stream,event_id,label,x,y\nfilled,1,%s,1,5\nfilled,2,0,2,5\nfilled,3,%s,3,5\n";
+    Path input = writeFile(rows.formatted("", ""));
+    runSuccessfully("produce", config, input);
+
+    for (String edited : List.of(rows.formatted("1", ""), rows.formatted("1", "0"))) {
+      Files.writeString(input, edited);
+      assertThat(runForFailure("produce", config, input)).contains("gained or lost", SKIP);
+      // Another index must not count those labels as committed.
+      runForFailure("produce", config, getOtherMachine(), SKIP, input);
+      runSuccessfully("produce", config, SKIP, input);
+      runSuccessfully("produce", config, input);
+    }
+    assertThat(consumeEventIds()).containsExactly(1L, 2L, 3L, 1L, 3L);
+  }
+
+  @Test
+  void refusesToSkipFilledLabelsByCount() throws IOException {
+    String rows = "stream,label,x,y\ncounted,%s,1,5\ncounted,%s,2,5\n";
+    Path input = writeFile(rows.formatted("", "1"));
+    String producerId = produceAndFindId(input);
+    Files.writeString(input, rows.formatted("1", "") + "counted,,3,5\n");
+
+    assertThat(runForFailure("produce", config, SKIP, input)).contains("in a new file");
+    assertThat(runForFailure("produce", config, SKIP, "--producer-id=" + producerId, input))
+        .contains("gained or lost its label");
+    assertThat(consumeEventIds()).hasSize(2);
+  }
+
+  @Test
   void namesAnInputOfAnotherMachineAndComparesItsFirstAndLastEvent() throws IOException {
     Path remote = writeRange("remote", 10, 20);
     String producerId = produceAndFindId(remote, getOtherMachine());

@@ -172,7 +172,7 @@ class ProduceCommandTest {
   @Test
   void recognizesAnInputWhoseLabelsWereCorrectedFromTheFirstRow() throws IOException {
     runSuccessfully("produce", config, writeInput("labels,1,0,1,5\nlabels,2,0,1,5\n"));
-    Path corrected = writeInput("labels,1,,1,5\nlabels,2,,1,5\nlabels,3,0,1,5\n");
+    Path corrected = writeInput("labels,1,1,1,5\nlabels,2,1,1,5\nlabels,3,0,1,5\n");
 
     assertThat(runForFailure("produce", config, corrected))
         .contains("at least one differs", "--skip-committed");
