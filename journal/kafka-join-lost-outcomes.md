@@ -35,3 +35,13 @@ unless the store is within one tick of 250 ms of the backup or of the changelog'
 | Restoring every store at every start | Reads a whole window, 42 GB per hour at 30,000 events/s, after each kill |
 
 So the manual says to delete the state directories after a restore. `RestoredChangelogTest` fixes the extent of the check.
+
+## A replaced producer id after a restart
+
+Only the running producer knew its former producer id, so a restarted join ignored that id's open transaction, which blocked the partition's readers. Each producer now stores its producer id in `APPLICATION_ID-inputs`
+before its first transaction under it, which is one record per start or 32,767 transactions. A restart compares the open transactions with the stored id, and `AbandonedTransactions` does so for the ids that no process uses any more.
+
+Reporting every open transaction that no coordinator lists would need no state. It was rejected, because Kafka also omits the ids of other programs that the join may not describe.
+
+One run raised an id's epoch to 32,766 on a real broker, which took 111 s, and lost the marker of its next commit. Kafka replaced the producer id, and the running producer, a restarted one and `AbandonedTransactions` each named the transaction.
+`JoinLostMarkerTest` stores another id instead. The same refusal for pending offsets has not been run; before, the repair would have repeated for ever.

@@ -71,8 +71,16 @@ The disk space per waiting event was not measured again. Its JSON is stored as b
 ## What remains
 
 The join cannot detect the reuse of an id whose earlier event it never read: the records L, R, E are also those of a label that overtook its event.
-Writing at once extends this to an event that it has not read yet. The join then stops at that event, but the wrong one is written.
-That holds for either of the two events, and for any time between them, since a backlog can contain both.
+Writing at once extended this to an event that it had not read yet, for any time between the two uses, since a backlog can contain both. The review below got 200 wrong labels that way, from producers that kept the rule.
+
+| Option | Outcome |
+| --- | --- |
+| Every match waits for a barrier | Exact for all that Kafka has, but nothing is written during a backlog, as in 0.4.0 |
+| Drop a match whose timestamps are over a window apart | Loses the labels of a backfill, whose results are exported long after the events' timestamps |
+| **Only such a match waits for a barrier** | Chosen. Timestamps decide when an event is written, and never whether. Two uses that keep the rule are that far apart, and by the barrier the second event has caused its conflict |
+
+No rule removes the rest. A label whose own event is not in Kafka has the records of a late label of the waiting event, and a reused `label_id` has those of further scans.
+A reuse within two windows breaks the rule, and is reported once both events are read; to write nothing wrong before that, every match would have to wait for two windows.
 
 ## Independent review
 

@@ -1,13 +1,19 @@
 package io.ecstream.cli.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Futures;
+import io.ecstream.kafka.KafkaClients;
+import io.ecstream.kafka.transaction.AbandonedTransactions;
 import io.ecstream.kafka.transaction.MarkerCheckingProducer;
+import io.ecstream.kafka.transaction.TransactionOutcomes;
+import io.ecstream.kafka.transaction.WrittenTopics;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -20,9 +26,12 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTransactionsOptions;
 import org.apache.kafka.clients.admin.DescribeTransactionsResult;
 import org.apache.kafka.clients.admin.ForwardingAdmin;
+import org.apache.kafka.clients.admin.ListTransactionsOptions;
+import org.apache.kafka.clients.admin.ListTransactionsResult;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.junit.jupiter.api.Test;
@@ -59,6 +68,60 @@ class JoinLostMarkerTest extends SecondBrokerFixture {
     assertLossIsReported(transactionalIds.getLast(), "has aborted committed records");
     waitForTransactionMarkers(listPartitions(labelledTopic));
     assertThat(readLabelledIds()).isEmpty();
+  }
+
+  /**
+   * Kafka replaces a producer id after 32,767 transactions. Instead, the test stores the producer
+   * id of another transactional id, and hides that from the listing.
+   */
+  @Test
+  void reportsALostMarkerOfAReplacedProducerIdAfterARestart() throws Exception {
+    long formerId = fetchProducerId(loseMarkers(true).getFirst());
+    TransactionOutcomes outcomes = createOutcomes(false);
+    String key = "producer/" + applicationId;
+    try (var writer = createJoinProducer(admin)) {
+      writer.initTransactions();
+    }
+    assertThat(readRecords(listPartitions(applicationId + "-inputs")))
+        .extracting(record -> record.key() + record.value())
+        .containsExactly(key + new String(encodeProducerId(fetchProducerId(applicationId)), UTF_8));
+    try (var writer =
+        new KafkaClients(Map.of("bootstrap.servers", broker.address())).createProducer()) {
+      writer
+          .send(
+              new ProducerRecord<>(
+                  applicationId + "-inputs", 0, key.getBytes(UTF_8), encodeProducerId(formerId)))
+          .get();
+    }
+    String expectedText = "no longer knows its producer id " + formerId;
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      try (var writer = createJoinProducer(admin)) {
+        assertThatThrownBy(writer::initTransactions).hasMessageContaining(expectedText);
+      }
+    }
+    try (Admin forgetting =
+        new ForwardingAdmin(Map.of("bootstrap.servers", broker.address())) {
+          @Override
+          public ListTransactionsResult listTransactions(ListTransactionsOptions options) {
+            return super.listTransactions(options.filterProducerIds(List.of(Long.MAX_VALUE)));
+          }
+        }) {
+      WrittenTopics topics = new WrittenTopics(forgetting, List.of(labelledTopic), _ -> {});
+      var abandoned =
+          new AbandonedTransactions(forgetting, topics, outcomes, applicationId, Map.of());
+      abandoned.endTransactions();
+      assertThatThrownBy(abandoned::endTransactions).hasMessageContaining(expectedText);
+    }
+  }
+
+  private static long fetchProducerId(String transactionalId) throws Exception {
+    var result = admin.describeTransactions(List.of(transactionalId));
+    return result.description(transactionalId).get().producerId();
+  }
+
+  private static byte[] encodeProducerId(long producerId) {
+    return ByteBuffer.allocate(1 + Long.BYTES).put((byte) 1).putLong(producerId).array();
   }
 
   /** Each start fails until one skips the loss. */

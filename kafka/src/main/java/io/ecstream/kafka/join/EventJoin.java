@@ -13,6 +13,10 @@ import org.jspecify.annotations.Nullable;
  * <p>The id's first record opens an {@link EventSlot} for one window, and the last of the three
  * writes the labelled event. A slot that has had an event or a conflict stays for a second window,
  * in which it still detects repeats and conflicts.
+ *
+ * <p>Records whose timestamps are more than a window apart may belong to two uses of the id, which
+ * a backlog or downtime has brought together. Their match waits for a barrier. Every record that
+ * Kafka had is then read, so a second event has caused its conflict.
  */
 record EventJoin(JoinState state, JoinOptions options, JoinOutput output) {
   private static final String UNIQUE_ID_ADVICE =
@@ -53,6 +57,7 @@ record EventJoin(JoinState state, JoinOptions options, JoinOutput output) {
       if (input.stream() != null && slot.status != Status.MIGRATED_TO_GROUP) {
         slot.stream = input.stream();
       }
+      slot.addTimestamp(input.source().timestampMillis());
       switch (input.kind()) {
         case EVENT, FEATURELESS_EVENT -> addEvent(slot, input);
         case RESULT -> addResult(slot, input);
@@ -64,14 +69,23 @@ record EventJoin(JoinState state, JoinOptions options, JoinOutput output) {
     storeSlot(slot);
   }
 
-  /** Writes the labelled event if {@code slot} has become complete, and stores the slot. */
+  /** Writes or defers the labelled event if {@code slot} is complete, and stores the slot. */
   void storeSlot(EventSlot slot) {
-    if (slot.status == Status.WAITING && slot.hasEvent && slot.hasResult && slot.hasLabel()) {
-      ByteString json = state.getArrivals().readPayload(slot.arrivalNanos);
-      output.writeEvent(Objects.requireNonNull(slot.stream), json, slot.label, slot.prediction);
-      endWaiting(slot, Status.MATCHED);
+    if (slot.isReadyToWrite() && slot.spansMoreThan(options.window())) {
+      state.addPendingArrival(slot.key);
+    } else if (slot.isReadyToWrite()) {
+      writeMatch(slot);
     }
     state.writeRecord(slot.key, slot.toBytes());
+  }
+
+  /** Writes the deferred match of {@code key}, unless a conflict has dropped it. */
+  void writeDeferredMatch(ByteString key) {
+    EventSlot slot = readSlot(key);
+    if (slot != null && slot.isReadyToWrite()) {
+      writeMatch(slot);
+      state.writeRecord(slot.key, slot.toBytes());
+    }
   }
 
   /** Ends the window that began with {@code arrival}, and deletes the arrival. */
@@ -82,10 +96,20 @@ record EventJoin(JoinState state, JoinOptions options, JoinOutput output) {
       if (!arrival.payload().isEmpty()) {
         state.incrementCounter(JoinCounter.EXPIRED_EVENTS);
       }
+    } else if (slot.isReadyToWrite()) {
+      // The match is deferred to a barrier that has not arrived yet.
+      slot.arrivalNanos = state.addArrival(slot.key, arrival.payload());
+      state.writeRecord(slot.key, slot.toBytes());
     } else {
       expireSlot(slot);
     }
     state.getArrivals().deleteArrival(arrival.nanos());
+  }
+
+  private void writeMatch(EventSlot slot) {
+    ByteString json = state.getArrivals().readPayload(slot.arrivalNanos);
+    output.writeEvent(Objects.requireNonNull(slot.stream), json, slot.label, slot.prediction);
+    endWaiting(slot, Status.MATCHED);
   }
 
   private void expireSlot(EventSlot slot) {

@@ -5,6 +5,7 @@ import com.google.common.io.ByteArrayDataOutput;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,11 @@ final class EventSlot {
   /** NaN without a label. */
   double label = Double.NaN;
 
+  /** The range of the Kafka timestamps of the slot's records. It is empty without a record. */
+  private long minTimestampMillis = Long.MAX_VALUE;
+
+  private long maxTimestampMillis = Long.MIN_VALUE;
+
   EventSlot(ByteString key) {
     this.key = key;
   }
@@ -67,6 +73,20 @@ final class EventSlot {
     return !Double.isNaN(label);
   }
 
+  boolean isReadyToWrite() {
+    return status == Status.WAITING && hasEvent && hasResult && hasLabel();
+  }
+
+  void addTimestamp(long timestampMillis) {
+    minTimestampMillis = Math.min(minTimestampMillis, timestampMillis);
+    maxTimestampMillis = Math.max(maxTimestampMillis, timestampMillis);
+  }
+
+  boolean spansMoreThan(Duration duration) {
+    return maxTimestampMillis > minTimestampMillis
+        && maxTimestampMillis - minTimestampMillis > duration.toMillis();
+  }
+
   boolean acceptsStream(@Nullable String otherStream) {
     return stream == null || otherStream == null || stream.equals(otherStream);
   }
@@ -83,6 +103,8 @@ final class EventSlot {
     output.writeBoolean(hasResult);
     output.writeDouble(prediction);
     output.writeDouble(label);
+    output.writeLong(minTimestampMillis);
+    output.writeLong(maxTimestampMillis);
     return output.toByteArray();
   }
 
@@ -98,6 +120,8 @@ final class EventSlot {
     slot.hasResult = input.get() != 0;
     slot.prediction = input.getDouble();
     slot.label = input.getDouble();
+    slot.minTimestampMillis = input.getLong();
+    slot.maxTimestampMillis = input.getLong();
     return slot;
   }
 }

@@ -42,6 +42,7 @@ final class InputProcessor extends ContextualProcessor<byte[], byte[], Route, by
             metadata.topic(),
             metadata.partition(),
             metadata.offset(),
+            record.timestamp(),
             record.key() == null ? null : ByteString.copyFrom(record.key()),
             ByteString.copyFrom(record.value()));
     List<JoinInput> inputs;

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the {@link EventJoin} and the {@link GroupJoin} on one partition of ids. Each input is
- * applied when it arrives. Each tick expires the windows that ended before the previous barrier.
+ * applied when it arrives. Each tick writes the matches that were deferred before the last barrier,
+ * and expires the windows that ended before the previous one.
  */
 final class JoinProcessor implements Processor<byte[], byte[], Route, byte[]>, JoinOutput {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
@@ -168,7 +169,9 @@ final class JoinProcessor implements Processor<byte[], byte[], Route, byte[]>, J
   private void handleDueArrivals() {
     long endNanos = services.nanoTime().getAsLong() + workNanos;
     BooleanSupplier isOverdue = () -> services.nanoTime().getAsLong() - endNanos >= 0;
-    if (state.getPendingArrivals().drainArrivals(barrierNanos, this::migratePendingId, isOverdue)) {
+    if (state
+        .getPendingArrivals()
+        .drainArrivals(barrierNanos, this::completePendingId, isOverdue)) {
       long lastNanos = previousBarrierNanos - TimeUnit.NANOSECONDS.convert(options.window());
       state.getArrivals().drainArrivals(lastNanos, this::expireArrival, isOverdue);
     }
@@ -193,8 +196,9 @@ final class JoinProcessor implements Processor<byte[], byte[], Route, byte[]>, J
     }
   }
 
-  private void migratePendingId(Arrival arrival) {
+  private void completePendingId(Arrival arrival) {
     var _ = migration.migrateRecord(arrival.key());
+    events.writeDeferredMatch(arrival.key());
     state.getPendingArrivals().deleteArrival(arrival.nanos());
   }
 

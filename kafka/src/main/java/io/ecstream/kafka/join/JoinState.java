@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state stores of one partition. The entry store has each {@link EventSlot} and {@link
  * LabelGroup}. The arrival store is in the order of expiry, and holds the events' JSON, so that a
- * change of a slot rewrites only a few bytes. The pending store names the ids of an earlier release
- * that can have a complete match.
+ * change of a slot rewrites only a few bytes. The pending store names the ids that can have a
+ * complete match after the next barrier: deferred ones, and those of an earlier release.
  *
  * <p>The clock counts only the time during which a join has owned the partition. So neither
  * downtime nor a record's timestamp can expire an event whose label is still unread.
@@ -111,6 +111,11 @@ final class JoinState {
     long arrivalNanos = createUniqueTime();
     arrivals.putArrival(arrivalNanos, key, payload);
     return arrivalNanos;
+  }
+
+  /** {@code key} becomes due with the first barrier that is requested after this call. */
+  void addPendingArrival(ByteString key) {
+    pendingArrivals.putArrival(createUniqueTime(), key, ByteString.EMPTY);
   }
 
   ArrivalQueue getArrivals() {

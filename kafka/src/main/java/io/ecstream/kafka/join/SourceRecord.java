@@ -15,16 +15,18 @@ record SourceRecord(
     String topic,
     int partition,
     long offset,
+    long timestampMillis,
     @Nullable ByteString key,
     @Nullable ByteString value) {
   SourceRecord omitContent() {
-    return new SourceRecord(topic, partition, offset, null, null);
+    return new SourceRecord(topic, partition, offset, timestampMillis, null, null);
   }
 
   void writeFields(ByteArrayDataOutput output) {
     RecordCodec.writeText(output, topic);
     output.writeInt(partition);
     output.writeLong(offset);
+    output.writeLong(timestampMillis);
     RecordCodec.writeBytes(output, key);
     RecordCodec.writeBytes(output, value);
   }
@@ -33,6 +35,7 @@ record SourceRecord(
     return new SourceRecord(
         RecordCodec.readText(input),
         input.getInt(),
+        input.getLong(),
         input.getLong(),
         RecordCodec.readBytes(input),
         RecordCodec.readBytes(input));

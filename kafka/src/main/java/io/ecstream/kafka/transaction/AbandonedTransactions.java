@@ -96,16 +96,29 @@ public final class AbandonedTransactions {
       return;
     }
     var openByProducerId = Multimaps.index(open, TransactionStart::producerId);
-    ListTransactionsOptions filter =
-        new ListTransactionsOptions()
-            .filterProducerIds(openByProducerId.keySet())
-            .filterStates(TransactionInspector.ENDED_STATES);
-    for (TransactionListing ended : listTransactions(filter)) {
-      List<TransactionStart> transactions = openByProducerId.get(ended.producerId());
-      previousTransactions.addAll(transactions);
-      if (idPattern.matcher(ended.transactionalId()).matches()
-          && transactions.stream().anyMatch(previous::contains)) {
-        initializeId(ended.transactionalId());
+    Set<Long> forgottenIds = new HashSet<>(openByProducerId.keySet());
+    for (TransactionListing listing :
+        listTransactions(
+            new ListTransactionsOptions().filterProducerIds(openByProducerId.keySet()))) {
+      forgottenIds.remove(listing.producerId());
+      if (TransactionInspector.ENDED_STATES.contains(listing.state())) {
+        List<TransactionStart> transactions = openByProducerId.get(listing.producerId());
+        previousTransactions.addAll(transactions);
+        if (idPattern.matcher(listing.transactionalId()).matches()
+            && transactions.stream().anyMatch(previous::contains)) {
+          initializeId(listing.transactionalId());
+        }
+      }
+    }
+    for (TransactionStart start : open) {
+      if (forgottenIds.contains(start.producerId())) {
+        previousTransactions.add(start);
+        // Kafka also omits another program's ids, unless the join may describe them.
+        if (previous.contains(start)
+            && outcomes.readProducerIds().containsValue(start.producerId())) {
+          throw TransactionOutcomes.createReplacedIdException(
+              start.describeLocation(), start.producerId());
+        }
       }
     }
   }

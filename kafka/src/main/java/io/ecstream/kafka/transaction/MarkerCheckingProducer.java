@@ -22,7 +22,6 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -70,7 +69,10 @@ public final class MarkerCheckingProducer extends TransactionalProducer {
   /** The value of this id in {@link #outcomes}. */
   private @Nullable Boolean storedOutcome;
 
-  /** The producer id of the last transaction. Kafka replaces it when its epoch is exhausted. */
+  /**
+   * The producer id of the last transaction, as in {@link #outcomes}. Kafka replaces it when its
+   * epoch is exhausted.
+   */
   private long lastProducerId = NO_PRODUCER_ID;
 
   private boolean isInitialized;
@@ -157,6 +159,8 @@ public final class MarkerCheckingProducer extends TransactionalProducer {
     uncheckedPartitions.addAll(retryCall(topics::fetchPartitions));
     var _ = retryCall(this::fetchOpenTransactions);
     var _ = retryCall(() -> offsetCheck.hasPendingOffsets(transactionalId));
+    lastProducerId =
+        retryCall(outcomes::readProducerIds).getOrDefault(transactionalId, NO_PRODUCER_ID);
     Optional<TransactionDescription> last;
     MissingMarkers missing;
     do {
@@ -259,9 +263,21 @@ public final class MarkerCheckingProducer extends TransactionalProducer {
     if (last.isEmpty() || last.get().state() == TransactionState.ONGOING) {
       return MissingMarkers.NONE;
     }
-    return new MissingMarkers(
-        fetchHangingPartitions(last.get().producerId()),
-        hasUncheckedOffsets && offsetCheck.hasPendingOffsets(transactionalId));
+    long producerId = last.get().producerId();
+    MissingMarkers missing =
+        new MissingMarkers(
+            fetchHangingPartitions(producerId),
+            hasUncheckedOffsets && offsetCheck.hasPendingOffsets(transactionalId));
+    if (producerId != lastProducerId) {
+      // No transaction begins before its producer id is stored, so these are the former id's.
+      if (missing.includesOffsets && lastProducerId != NO_PRODUCER_ID) {
+        throw TransactionOutcomes.createReplacedIdException(
+            "in Kafka's offsets topic", lastProducerId);
+      }
+      outcomes.writeProducerId(transactionalId, producerId);
+      lastProducerId = producerId;
+    }
+    return missing;
   }
 
   private List<TopicPartition> fetchHangingPartitions(long producerId) throws InterruptedException {
@@ -270,12 +286,10 @@ public final class MarkerCheckingProducer extends TransactionalProducer {
       if (start.producerId() == producerId) {
         partitions.add(start.partition());
       } else if (start.producerId() == lastProducerId) {
-        throw new KafkaException(
-            "Kafka lost the marker of the transaction at offset %d of partition %s (KAFKA-20734), and has replaced its producer id %d, so the join cannot end it; abort it with kafka-transactions.sh, which loses its records"
-                .formatted(start.offset(), start.partition(), lastProducerId));
+        throw TransactionOutcomes.createReplacedIdException(
+            start.describeLocation(), lastProducerId);
       }
     }
-    lastProducerId = producerId;
     return partitions;
   }
 

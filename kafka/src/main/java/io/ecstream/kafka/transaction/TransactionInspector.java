@@ -40,7 +40,11 @@ public final class TransactionInspector {
       long endOffset,
       boolean isHanging) {}
 
-  record TransactionStart(TopicPartition partition, long producerId, long offset) {}
+  record TransactionStart(TopicPartition partition, long producerId, long offset) {
+    String describeLocation() {
+      return "at offset %d of partition %s".formatted(offset, partition);
+    }
+  }
 
   private final Admin admin;
   private final String topic;

@@ -39,6 +39,56 @@ class JoinBacklogTest extends TopologyFixture {
     assertThat(readOutputWithoutBarrier()).containsExactly(formatOutput("a", "p", 1, 1, 0.1));
   }
 
+  /** The backlog has both uses of the id, and the unread record is the event of {@code lastUse}. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void writesNoEventWithTheLabelOfAnotherUseOfItsId(int lastUse) {
+    startJoin(1, true);
+    int firstUse = 1 - lastUse;
+    sendScoredEventOfUse(firstUse);
+    sendRecord("labels", null, "{'parcel':'p','late':1}", getTimestampOfUse(lastUse));
+    passRequestedBarrier(); // It was requested before these records.
+    sendScoredEventOfUse(lastUse);
+
+    assertThat(readOutput()).isEmpty();
+    assertThat(readDeadLetters()).hasSize(1);
+    assertThat(readNonzeroCounters()).containsEntry(JoinCounter.AMBIGUOUS_EVENTS, 1L);
+  }
+
+  /** The label is read at the start, or after the barrier that ends the window. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, WINDOW_SECONDS + 2})
+  void writesAMatchWithDistantTimestampsAfterABarrier(int elapsedSeconds) {
+    startJoin(1, false);
+    sendScoredEventOfUse(0);
+    for (int second = 0; second < elapsedSeconds; second++) {
+      driver.advanceWallClockTime(Duration.ofSeconds(1));
+    }
+    passRequestedBarrier();
+    passRequestedBarrier();
+    sendRecord("labels", null, "{'parcel':'p','late':1}", getTimestampOfUse(1));
+    passRequestedBarrier();
+    assertThat(readOutputWithoutBarrier()).isEmpty();
+
+    assertThat(readOutput()).containsExactly(formatOutput("a", "p", 0, 1, 0.5));
+    advanceClock(2 * WINDOW_SECONDS + 2);
+    assertThat(readOutput()).isEmpty();
+    assertStoresAreEmpty();
+  }
+
+  private void sendScoredEventOfUse(int use) {
+    sendRecord("events", "a", "{'parcel':'p','x':%d}".formatted(use), getTimestampOfUse(use));
+    sendRecord(
+        "results",
+        "a",
+        "{'stream':'a','event_id':'p','label':null,'probability':0.5}",
+        getTimestampOfUse(use));
+  }
+
+  private static long getTimestampOfUse(int use) {
+    return use * 3_000L * WINDOW_SECONDS;
+  }
+
   /** Otherwise a store that has lost changes of {@code storeName} has the current sentinel. */
   @ParameterizedTest
   @ValueSource(strings = {"entries", "arrivals"})

@@ -110,7 +110,11 @@ class RandomArrivalTest extends TopologyFixture {
                       labelId,
                       input.value);
         };
-    sendRecord(input.topic, random.nextBoolean() ? "a" : "b", value, random.nextInt(1 << 30));
+    sendRecord(
+        input.topic,
+        random.nextBoolean() ? "a" : "b",
+        value,
+        random.nextInt(WINDOW_SECONDS * 1_000));
   }
 
   /** Returns the JSON without its closing brace. */
