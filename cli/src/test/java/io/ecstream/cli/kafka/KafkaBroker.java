@@ -1,13 +1,17 @@
 package io.ecstream.cli.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
 import io.ecstream.cli.JavaProcess;
 import io.ecstream.server.transport.LoopbackPorts;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import kafka.tools.StorageTool;
 
 /** A Kafka broker in its own process, on free loopback ports. */
 record KafkaBroker(JavaProcess process, String address, String controllerAddress, Path directory)
@@ -76,12 +80,11 @@ record KafkaBroker(JavaProcess process, String address, String controllerAddress
             transaction.state.log.min.isr=1
             """
                 .formatted(nodeProperties, controllerAddress, directory.resolve("data")));
-    Path log = directory.resolve(LOG_FILE);
-    try (JavaProcess format =
-        JavaProcess.startMainClass(
-            log, "kafka.tools.StorageTool", "format", "-t", "test", "-c", properties)) {
-      assertThat(format.process().waitFor()).as(Files.readString(log)).isZero();
-    }
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    String[] arguments = {"format", "-t", "test", "-c", properties.toString()};
+    assertThat(StorageTool.execute(arguments, new PrintStream(output, true, UTF_8)))
+        .as(output.toString(UTF_8))
+        .isZero();
     return startProcess(address, controllerAddress, directory);
   }
 
