@@ -62,3 +62,30 @@ With a group per zone, every pause above 300 ms came under a backlog, where the 
 
 `bench` counts refused and missing events as infinitely late. In that run every event got its result, so they were refusals. The cause is unknown: the delay is added by processes that shared
 the 4 cores.
+
+## On an idle machine
+
+One run of each row, on a 32-core AMD EPYC virtual machine with ext4. The clusters with 2 and with 4 sources ran at the same time, on 16 cores each, with the default heaps and compilers, and one group of 3+1 per zone.
+
+**Losses** at 100,000 `gaussian` events/s and label share 0.1. No invariant failed, and every pause was below 1 s.
+
+| Sources and sinks, each | State | Losses | Longest pause of a producer, ms | Longest pause of the output, ms |
+| --- | --- | --- | --- | --- |
+| 2 | Load | 8 | 406 | 140 |
+| 2 | Backlog of 4 s | 7 | 381 | 836 |
+| 4 | Load | 8 | 148 | 104 |
+| 4 | Backlog of 4 s | 7 | 706 | 827 |
+
+The runs checked 23,721,415 and 24,924,775 results. A zone that was cut off caught up within 4.1 s, and one with empty disks within 8.1 s, including the start of its nodes.
+
+**The delay was the emulator's.** With `vde_switch` and `wirefilter`, 20,000 events/s at a round trip of 10 ms had a median of 3 s and 660 bytes per event. `delay_link.py` keeps the order and passes segments of up to 64 KiB, and the same load then had 68 ms and 402 bytes.
+So the earlier rows with a round trip measure that link. The bytes now have the headers of those large segments, as they always had at a round trip of 0.
+
+**Traffic** at 100,000 `freight` events/s and label share 0.02, for 15 s:
+
+| Sources and sinks, each | Added round trip, ms | Bytes between zones per event | p50, ms | p99.9, ms |
+| --- | --- | --- | --- | --- |
+| 2 | 2 | 168 | 29 | 96 |
+| 2 | 10 | 180 | 79 | 231 |
+| 4 | 2 | 266 | 36 | 95 |
+| 4 | 10 | 973 | 3,277 | refusals |
