@@ -86,3 +86,27 @@ They carried 243,000, 292,000 and 295,000 events/s, and now 255,000, 282,000 and
 | After an upgrade from 0.3.0, `kafka events` silently omitted the 4,540 events before the upgrade | It starts at offset 0 if the import's own producer id has events |
 
 **Tests:** `ExportOwnerTest`, `ExportMigrationTest`, `ExportReconciliationTest`, `MoveTest` and `RecordFormatTest`.
+
+## The migration reads the whole topic
+
+`AbortedSuffix` missed lost results below a later committed one, and guessed the partitioner. `AbortedResultSearch` replaces it, and answers both objections to a whole scan.
+
+- **Memory.** It reads a partition's committed and uncommitted records in step, and keeps only the aborted results whose copy it has not read yet.
+- **Restores.** It writes an aborted result only if no committed one has its bytes, its offset or its event. With the same bytes, nothing is lost. In the other two cases it refuses:
+  "aborted, and scored again after a restore" has the same records as "lost, and the id repeats". Only the cluster could tell them apart, and it has released those results.
+
+A copy can also have been deleted by retention while the aborted record remains, but only in another partition. So the search refuses if Kafka has deleted records and any result lies outside its key's partition.
+
+The price is two or three reads of the topic, once, and Read on it. `--reconcile` reads it once. Deleting `--migrate` in favour of that was rejected: its fencing can abort a commit whose marker is lost, below the subscription's position, where it compares nothing.
+
+## Unmarked results of two clusters have no exact rule
+
+Let the topic have one unmarked record for the event e, at an offset above the subscription's position, and let the restored cluster have an unconsumed result for e with other bytes.
+
+| History | Right output |
+| --- | --- |
+| This cluster wrote the record before its restore, and e was sent again | Nothing |
+| Another cluster wrote it, and this cluster's e is a new event with that id | The result |
+
+Kafka and the cluster hold the same bytes in both. A topic can have any mixture of the two, and the releases that wrote it stored no cluster id in any record, position or transactional id.
+So `--reconcile` refuses until the user answers, and `foreign` is the answer that omits nothing. A wrong `own` is refused if it leaves a record without an event, as it does when both clusters scored e; that message now names `foreign`.

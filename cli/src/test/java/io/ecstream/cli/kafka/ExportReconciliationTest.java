@@ -100,6 +100,19 @@ class ExportReconciliationTest extends KafkaFixture {
     assertThat(listEventIds(exportRemainingResults())).containsExactly(0L, 1L);
   }
 
+  /** Two clusters wrote the same offset. Nothing shows which of the two records is whose. */
+  @Test
+  void refusesToMatchUnmarkedResultsOfTwoClustersAsItsOwn() throws Exception {
+    produceEvents(2, ByteString.EMPTY);
+    sendResultOfEarlierRelease(
+        "other", new Result(firstOffset, 0, 0, "stream-0", 0, Double.NaN, 0.25));
+    sendResultOfEarlierRelease(outputTopic, readResults(1).getFirst());
+
+    assertThat(runForFailure(listExportArguments("--reconcile", "--unmarked-results=own")))
+        .contains("has written nothing", "pass --unmarked-results foreign instead");
+    assertThat(readEventIds()).containsExactly(0L, 0L);
+  }
+
   @Test
   void writesNoSecondResultAfterKafkaHasDeletedTheFirst() throws Exception {
     produceEvents(1, ByteString.EMPTY);

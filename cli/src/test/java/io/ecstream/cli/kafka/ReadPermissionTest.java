@@ -79,6 +79,7 @@ class ReadPermissionTest extends KafkaFixture {
 
       try (var restartedBroker = ownBroker.restart()) {
         assertExportOutcome(restartedBroker, 1, "grant it Read on topic");
+        assertExportOutcome(restartedBroker, "--migrate", 1, "--migrate needs Read");
       }
     }
   }
@@ -113,9 +114,14 @@ class ReadPermissionTest extends KafkaFixture {
 
   private void assertExportOutcome(KafkaBroker ownBroker, int expectedStatus, String expectedText)
       throws Exception {
-    try (var exporter =
-        MonitoredProcess.startConnector(
-            ownBroker, listExportArguments("--count=" + cluster.countEvents()))) {
+    assertExportOutcome(
+        ownBroker, "--count=" + cluster.countEvents(), expectedStatus, expectedText);
+  }
+
+  private void assertExportOutcome(
+      KafkaBroker ownBroker, String option, int expectedStatus, String expectedText)
+      throws Exception {
+    try (var exporter = MonitoredProcess.startConnector(ownBroker, listExportArguments(option))) {
       Process process = exporter.process().process();
       await().atMost(TIMEOUT).until(() -> !process.isAlive());
       assertThat(process.exitValue())

@@ -4,7 +4,6 @@ import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Range;
 import com.google.common.collect.Table;
 import com.google.protobuf.ByteString;
-import io.ecstream.kafka.ConnectorListener;
 import io.ecstream.kafka.KafkaClients;
 import io.ecstream.kafka.format.ResultJson;
 import io.ecstream.kafka.loss.TopicPosition;
@@ -12,6 +11,8 @@ import io.ecstream.kafka.sharing.Assignment;
 import io.ecstream.kafka.transaction.TransactionInspector;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,8 +48,7 @@ record AbortedResults(ExportServices services, PositionCheck check, Assignment s
       return;
     }
     waitForOpenTransactions(ranges.rowKeySet());
-    ConnectorListener listener = services.listener();
-    SortedMap<Long, ProducerRecord<byte[], byte[]>> results = new TreeMap<>();
+    SortedMap<Long, ConsumerRecord<byte[], byte[]>> results = new TreeMap<>();
     try {
       long[] committedOffsets = readCommittedOffsets(ranges);
       scanResults(
@@ -56,14 +56,7 @@ record AbortedResults(ExportServices services, PositionCheck check, Assignment s
           ranges,
           (offset, record) -> {
             if (Arrays.binarySearch(committedOffsets, offset) < 0) {
-              results.put(
-                  offset,
-                  new ProducerRecord<>(
-                      record.topic(),
-                      record.partition(),
-                      record.key(),
-                      record.value(),
-                      record.headers()));
+              results.put(offset, record);
             }
           });
     } catch (TopicAuthorizationException e) {
@@ -72,12 +65,61 @@ record AbortedResults(ExportServices services, PositionCheck check, Assignment s
               .formatted(ranges.rowKeySet(), check.topic()),
           e);
     }
-    if (!results.isEmpty()) {
-      writer.writeRecords(List.copyOf(results.values()));
-      listener.onWarning(
-          "Kafka lost a commit marker in topic '%s' and aborted %d results; the export has written them again"
-              .formatted(check.topic(), results.size()));
+    writeResults(writer, results.values());
+  }
+
+  /**
+   * For a position without stable offsets, whose results may lack {@link
+   * PositionOwner#CLUSTER_HEADER}. Writes the lost results, and then throws if others may be lost.
+   */
+  void rewriteResultsOfWholeTopic(TransactionWriter writer) throws InterruptedException {
+    List<TopicPartition> partitions =
+        KafkaClients.describeTopic(services.admin(), check.topic()).partitions().stream()
+            .map(info -> new TopicPartition(check.topic(), info.partition()))
+            .toList();
+    waitForOpenTransactions(Set.copyOf(partitions));
+    AbortedResultSearch.Findings findings =
+        new AbortedResultSearch(
+                services.kafka(), partitions, record -> isBelowPosition(record, true))
+            .searchTopic();
+    writeResults(
+        writer,
+        findings.lostResults().stream()
+            .sorted(Comparator.comparingLong(record -> ResultJson.decodeOffset(record.value())))
+            .toList());
+    if (!findings.uncertainResults().isEmpty()) {
+      ConsumerRecord<byte[], byte[]> first = findings.uncertainResults().getFirst();
+      throw new IllegalArgumentException(
+          "topic '%s' has %d aborted results without a committed copy, such as in partition %d at offset %d. Their events may have other results, as after a restore, or Kafka may have deleted the copies, so --migrate cannot write them again. A consumer with isolation.level=read_uncommitted can read them. To continue without them, run the export once with --reconcile instead"
+              .formatted(
+                  check.topic(),
+                  findings.uncertainResults().size(),
+                  first.partition(),
+                  first.offset()));
     }
+  }
+
+  private void writeResults(
+      TransactionWriter writer, Collection<ConsumerRecord<byte[], byte[]>> results) {
+    if (results.isEmpty()) {
+      return;
+    }
+    writer.writeRecords(
+        results.stream()
+            .map(
+                record ->
+                    new ProducerRecord<>(
+                        record.topic(),
+                        record.partition(),
+                        record.key(),
+                        record.value(),
+                        record.headers()))
+            .toList());
+    services
+        .listener()
+        .onWarning(
+            "Kafka lost a commit marker in topic '%s' and aborted %d results; the export has written them again"
+                .formatted(check.topic(), results.size()));
   }
 
   /**
@@ -92,7 +134,7 @@ record AbortedResults(ExportServices services, PositionCheck check, Assignment s
             .findBlockedPartitions(partitions, timeout);
     if (!blocked.isEmpty()) {
       throw new KafkaException(
-          "the partitions %s have had another leader, and an open transaction for %d s that this export cannot end, as when Kafka loses a marker and then replaces the producer id. End it with 'kafka-transactions.sh find-hanging' and 'abort'; the export then writes its aborted results again"
+          "the partitions %s have had an open transaction for %d s that this export cannot end, as when Kafka loses a marker and then replaces the producer id. End it with 'kafka-transactions.sh find-hanging' and 'abort'; the export then writes its aborted results again"
               .formatted(blocked, timeout.toSeconds()));
     }
   }
@@ -175,16 +217,16 @@ record AbortedResults(ExportServices services, PositionCheck check, Assignment s
       return false;
     }
     int shard = ExportPosition.computeShard(record.key());
-    long offset = ResultJson.decodeOffset(record.value());
     Range<Long> range = ranges.get(new TopicPartition(record.topic(), record.partition()), shard);
-    return range != null
-        && range.contains(record.offset())
-        && offset < check.position().getNextOffset(shard)
+    // A writer whose position names its owner marks each result.
+    return range != null && range.contains(record.offset()) && isBelowPosition(record, false);
+  }
+
+  /** Returns whether the result {@code record} is of this export, and below its position. */
+  private boolean isBelowPosition(ConsumerRecord<byte[], byte[]> record, boolean includesUnmarked) {
+    int shard = ExportPosition.computeShard(record.key());
+    return ResultJson.decodeOffset(record.value()) < check.position().getNextOffset(shard)
         && services.positionTopic().isNamedBy(record.headers(), !check.hasStreamFilter())
-        // A writer whose position names its owner marks each result.
-        && check
-            .owner()
-            .isOwnResult(record.headers())
-            .orElse(services.options().action() instanceof ExportOptions.Migrate);
+        && check.owner().isOwnResult(record.headers()).orElse(includesUnmarked);
   }
 }

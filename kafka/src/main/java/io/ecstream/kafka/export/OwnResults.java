@@ -20,6 +20,13 @@ record OwnResults(PositionOwner owner, long firstOffset, @Nullable ResultOrigin 
         && owner.isOwnResult(record.headers()).orElseGet(() -> includesUnmarkedRecord(record));
   }
 
+  /** Returns a sentence for the refusal of results that match no event, or an empty text. */
+  String describeUnmarkedRisk() {
+    return unmarkedResults == ResultOrigin.OWN
+        ? ". If another cluster may have scored any of them, pass --unmarked-results foreign instead, since 'own' could then omit results"
+        : "";
+  }
+
   private boolean includesUnmarkedRecord(ConsumerRecord<byte[], byte[]> record) {
     if (unmarkedResults == null && ResultJson.decodeOffset(record.value()) >= firstOffset) {
       throw new IllegalArgumentException(

@@ -99,10 +99,11 @@ final class Reconciler {
       throw new IllegalArgumentException(
           String.format(
               Locale.ROOT,
-              "topic '%s' has %,d results of events that subscription '%s' lacks, so --reconcile has written nothing. Send the lost events again, and repeat it. If they will never be sent again, pass --abandon-lost-events; any later copy then counts as a new event",
+              "topic '%s' has %,d results of events that subscription '%s' lacks, so --reconcile has written nothing. Send the lost events again, and repeat it. If they will never be sent again, pass --abandon-lost-events; any later copy then counts as a new event%s",
               topic,
               lostCount,
-              owner.subscription()));
+              owner.subscription(),
+              ownResults.describeUnmarkedRisk()));
     }
     ConnectorListener listener = services.listener();
     // A run without an unmatched result writes none, so it cannot repeat one.
