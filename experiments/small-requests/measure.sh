@@ -5,6 +5,7 @@
 #   kill   the same, while a source is killed and restarted
 #   bulk   the same rate in full requests
 #   idle   10,000 producers that send almost nothing; none: 3 such producers
+#   python Python producers of 10 events, last because their results stay unconsumed. $PYTHON must have the client
 #   echo   the load `small` on bare gRPC streams
 #
 # The loads share one cluster. Run it in the root of a built checkout; it needs jq.
@@ -16,14 +17,18 @@ directory=$(mktemp --directory)
 trap 'bin/ecstream cluster stop "$directory/cluster" 2>/dev/null; rm -rf "$directory"' EXIT
 many=(--producers "$PRODUCERS" --connections "$CONNECTIONS" --request-events 10 --bursts)
 
-run_bench() {
-  local name=$1
-  shift
+start_cluster() {
   if [[ ! -d $directory/cluster ]]; then
     bin/ecstream bench --data freight --print-job >"$directory/job.yaml" 2>/dev/null
     bin/ecstream cluster start "$directory/cluster" --job "$directory/job.yaml" \
       --sources "$SOURCES" --processors "$PROCESSORS" &>/dev/null
   fi
+}
+
+run_bench() {
+  local name=$1
+  shift
+  start_cluster
   bin/ecstream bench --config "$directory/cluster/cluster.yaml" --data freight --json --unique-ids \
     --warm-up "${warm_up:-$WARM_UP}" --duration "${duration:-$DURATION}" --timeline "${TIMELINE:-/dev/null}" "$@" \
     >"$directory/report.json" 2>"$directory/bench.log" || tail -n 2 "$directory/bench.log"
@@ -56,7 +61,11 @@ for load in "$@"; do
     bulk) run_bench bulk --rate "$RATE" --producers "$SOURCES" --bursts ;;
     idle) warm_up=5 duration=10 run_bench idle --rate 10 "${many[@]}" ;;
     none) warm_up=5 duration=10 run_bench none --rate 10 --producers 3 --request-events 10 --bursts ;;
-    echo) run_echo ;;
+    echo) run_echo 2>&1 | grep -v MacAddressUtil ;;
+    python)
+      start_cluster
+      "${PYTHON:-python3}" experiments/small-requests/measure_python.py "$directory/cluster/cluster.yaml"
+      ;;
     *) echo "unknown load '$load'" >&2 && exit 2 ;;
   esac
 done

@@ -159,6 +159,9 @@ public final class HedgePolicy {
    * clearly faster.
    */
   public int selectPeer(List<Integer> candidates, long nowNanos) {
+    if (candidates.size() == 1) {
+      return candidates.get(0);
+    }
     double lowestNanos = Double.POSITIVE_INFINITY;
     for (int candidate : candidates) {
       lowestNanos = Math.min(lowestNanos, getExpectedLatencyNanos(candidate, nowNanos));

@@ -61,12 +61,7 @@ final class IoThread {
         () -> {
           if (!hasTimer) {
             hasTimer = true;
-            // Each listener is a task, so that the exception of one does not cancel the timer.
-            loop.scheduleWithFixedDelay(
-                () -> tickListeners.forEach(loop::execute),
-                TickClock.TICK_MILLIS,
-                TickClock.TICK_MILLIS,
-                TimeUnit.MILLISECONDS);
+            scheduleTick();
           }
           tickListeners.add(listener);
           listener.run();
@@ -75,5 +70,19 @@ final class IoThread {
 
   void removeTickListener(Runnable listener) {
     loop.execute(() -> tickListeners.remove(listener));
+  }
+
+  /**
+   * Each listener is a task, so that the exception of one does not end the ticks. The delay starts
+   * after the last, so that ticks cannot keep the thread from its sockets.
+   */
+  private void scheduleTick() {
+    loop.schedule(
+        () -> {
+          tickListeners.forEach(loop::execute);
+          loop.execute(this::scheduleTick);
+        },
+        TickClock.TICK_MILLIS,
+        TimeUnit.MILLISECONDS);
   }
 }

@@ -1,5 +1,6 @@
 package io.ecstream.server.source;
 
+import java.util.concurrent.TimeUnit;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class FairQueue {
   /** An unused share expires exponentially with this time constant. */
   private static final double SHARE_TIME_CONSTANT_NANOS = 500e6;
+
+  /** An expiry visits every call, so each group of this many delays the next by 1 ms. */
+  private static final int CALLS_PER_EXPIRY_MILLI = 128;
 
   private record Entry(long index, PendingRequest request) {}
 
@@ -95,6 +99,10 @@ final class FairQueue {
 
   /** Expires unused shares, and forgets the idle calls that have used no later one. */
   void removeIdleCalls(long nowNanos) {
+    if (nowNanos - expiryNanos
+        < TimeUnit.MILLISECONDS.toNanos(flowsByCall.size() / CALLS_PER_EXPIRY_MILLI)) {
+      return;
+    }
     double decay = StrictMath.exp((double) (expiryNanos - nowNanos) / SHARE_TIME_CONSTANT_NANOS);
     expiryNanos = nowNanos;
     servedBytes *= decay;

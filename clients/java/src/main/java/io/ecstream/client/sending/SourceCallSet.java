@@ -107,10 +107,13 @@ final class SourceCallSet {
 
   /** Returns the indexes of the usable sources that meet {@code condition}, by rank. */
   List<Integer> listUsable(Predicate<SourceCall> condition, long nowNanos) {
-    return callsByRank.stream()
-        .filter(call -> call.isUsable(nowNanos) && condition.test(call))
-        .map(call -> call.sourceIndex)
-        .toList();
+    List<Integer> indexes = new ArrayList<>();
+    for (SourceCall call : callsByRank) {
+      if (call.isUsable(nowNanos) && condition.test(call)) {
+        indexes.add(call.sourceIndex);
+      }
+    }
+    return indexes;
   }
 
   /** Returns the rank of the first eligible call that has not failed, or the number of calls. */
