@@ -110,7 +110,7 @@ class ResultReceiver:
             self._session.set_sinks(self._directory.list_addresses())
             return
         if is_accepting:
-            reader.accept_call(call, self.request, not self._is_filtered, now)
+            reader.accept_call(call, self.request, self._uses_notices(), now)
         if response.sink_pairs and response.sink_pair != reader.pair.number:
             text = f"belongs to sink pair {response.sink_pair}, expected {reader.pair.number}"
             self._session.cancel_call(endpoint)
@@ -199,10 +199,14 @@ class ResultReceiver:
             self.request.stripe_width = self._stripe_policy.stripe_width
             self._restart_readers()
 
+    def _uses_notices(self) -> bool:
+        """For a small share of the streams, a sink answers a request for notices with results."""
+        return self.is_accepted and (not self._is_filtered or bool(self.request.shard_indexes))
+
     def _restart_readers(self) -> None:
         for reader in self._readers:
             reader.cancel_calls()
-        uses_notices = self.is_accepted and not self._is_filtered
+        uses_notices = self._uses_notices()
         self._readers = [
             PairReader(pair, stripe_index, self.request, uses_notices, self._session)
             for pair in self._directory.pairs

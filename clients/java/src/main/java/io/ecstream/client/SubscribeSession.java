@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
 final class SubscribeSession implements ResultReceiver.Transport, ResultReceiver.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(SubscribeSession.class);
 
-  /** Both sinks send under a filter, so no tick starts a fetch, and only reopens a failed call. */
+  /** Under a filter, a tick only reopens a failed call: a notice starts any fetch. */
   private static final int TICKS_PER_FILTERED_POLL = 5;
 
   private final NodeChannels channels;

@@ -13,6 +13,8 @@ import java.util.TreeSet;
  * #getMessage} matches it and, with a shard count, its stream is in one of the shards. Immutable.
  */
 public final class SubscriptionFilter {
+  private static final int MAX_LARGE_SHARE_DIVISOR = 16;
+
   private final StreamFilter message;
   private final int shardCount;
   private final List<Integer> shardIndexes;
@@ -59,6 +61,16 @@ public final class SubscriptionFilter {
 
   public List<Integer> getShardIndexes() {
     return shardIndexes;
+  }
+
+  /**
+   * Returns whether the filter has so many of all streams that a second copy of its results would
+   * cost more than notices, and than a response to each scan.
+   */
+  public boolean hasLargeShare() {
+    return shardCount > 0
+        && shardCount <= MAX_LARGE_SHARE_DIVISOR * shardIndexes.size()
+        && SubscriptionRequests.countEntries(message) == 0;
   }
 
   public boolean containsShard(int shardIndex) {

@@ -19,7 +19,8 @@ import java.util.List;
 
 /**
  * Sends each subscriber with a filter the matching results, and the offset that was scanned. A scan
- * without a match gets a response only if the subscriber needs it to merge the sink pairs.
+ * without a match gets a response only if the subscriber needs it to merge the sink pairs, or to
+ * compare it with the notices of another sink.
  */
 final class FilteredFeeds {
   private final class Feed extends ScanCursor {
@@ -67,7 +68,7 @@ final class FilteredFeeds {
     void handleSelection(FilterScan.Selection selection, long nowNanos) {
       if (selection.results().hasRows()) {
         sizeLimit.recordResponse();
-      } else if (!pairs.hasOtherResults(sentOffset)) {
+      } else if (!pairs.hasOtherResults(sentOffset) && !filter.hasLargeShare()) {
         return;
       }
       sendResponse(selection.results(), true, nowNanos);

@@ -50,7 +50,7 @@ public final class ResultServer {
     SubscriptionReader reader = replica.getState().getSubscriptions().createReader(request);
     SubscriptionFilter filter = reader.filter();
     PairAnnouncer.Call pairs = announcer.openCall(request.getAcceptsSinkPairs(), firstOffset);
-    if (filter == null) {
+    if (filter == null || (request.getNoticesOnly() && filter.hasLargeShare())) {
       feeds.addFeed(request, reader, firstOffset, pairs, stream);
     } else {
       filteredFeeds.addFeed(request, reader, filter, firstOffset, pairs, stream);

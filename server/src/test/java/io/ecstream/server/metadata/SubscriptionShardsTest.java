@@ -126,6 +126,17 @@ final class SubscriptionShardsTest {
   }
 
   @Test
+  void aLargeShareHasASixteenthOfTheShardsAndEveryStream() {
+    SubscriptionFilter all = new SubscriptionFilter(StreamFilter.getDefaultInstance());
+    SubscriptionFilter named =
+        new SubscriptionFilter(StreamFilter.newBuilder().addNames("a").build());
+
+    assertThat(all.selectShards(32, List.of(0, 1)).hasLargeShare()).isTrue();
+    assertThat(all.selectShards(17, List.of(0)).hasLargeShare()).isFalse();
+    assertThat(named.selectShards(2, List.of(0)).hasLargeShare()).isFalse();
+  }
+
+  @Test
   void expiresWithItsSlowestShard() {
     createWithResults(createRequest(2).setMaxLag(10));
     openShards(7, 0);

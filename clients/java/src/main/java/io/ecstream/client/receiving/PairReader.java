@@ -19,8 +19,8 @@ import java.util.Optional;
  *
  * <p>One sink sends the results and the other notices. If {@link FetchPolicy} finds announced
  * results late, their sink sends results too, and the loser of that race returns to notices. Under
- * a filter, whose scans are further apart than the fetch delay, both sinks send results. A call
- * changes its kind, or skips ahead, by being replaced with one at the reader's next offset.
+ * a filter, both sinks send results, except for a large share of the shards. A call changes its
+ * kind, or skips ahead, by being replaced with one at the reader's next offset.
  */
 final class PairReader {
   private static final Status NO_HEARTBEAT = Status.UNAVAILABLE.withDescription("no heartbeat");

@@ -188,7 +188,7 @@ public final class ResultReceiver {
       return;
     }
     if (isAccepting) {
-      reader.acceptCall(call, request.build(), !isFiltered, nowMillis);
+      reader.acceptCall(call, request.build(), usesNotices(), nowMillis);
     }
     if (response.getSinkPairsCount() > 0 && response.getSinkPair() != reader.getPairNumber()) {
       transport.cancelCall(endpoint);
@@ -335,13 +335,17 @@ public final class ResultReceiver {
     }
   }
 
+  /** For a small share of the streams, a sink answers a request for notices with results. */
+  private boolean usesNotices() {
+    return isAccepted && (!isFiltered || request.getShardIndexesCount() > 0);
+  }
+
   private void addReader(SinkPair pair, int stripeIndex) {
-    boolean usesNotices = isAccepted && !isFiltered;
     PairReader reader =
         new PairReader(
             pair,
             request.setStripeIndex(stripeIndex).build(),
-            usesNotices,
+            usesNotices(),
             merger.addInput(),
             transport,
             listener);
