@@ -68,4 +68,4 @@ One run of `bench --hashed` at 1.5 million events/s with 2% labels, 10 processor
 On [an otherwise idle machine](cheap-messages.md#other-loads), with one sink killed, the nodes took 3,031 ns per event instead of 2,610, and the median was 20 ms instead of 16. That is one run each.
 
 A copy of the weights in one flat array for each worker, which follows the changed chunks, should have halved the lookups. It did not: in seven alternating rounds on the same machine,
-it took 134 to 195 ns per event, against 140 to 203. `experiments/hashed-columns/flat-weights.patch` has it.
+it took 134 to 195 ns per event, against 140 to 203. [Large models](large-models.md) have since replaced the chunks by flat arrays, and float64 by float32.

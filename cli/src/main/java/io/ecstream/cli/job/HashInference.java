@@ -20,7 +20,7 @@ final class HashInference {
   private static final int ROWS_PER_CROSS = 4000;
 
   /** The possible pairs of all crosses, of which most are usually rare or absent. */
-  private static final int MAX_PAIR_COUNT = 4 << HashSettings.MAX_BITS;
+  private static final int MAX_PAIR_COUNT = 1 << 16;
 
   /** A column is transient if at most one in this many of its values is in use at any time. */
   private static final int VALUES_PER_CONCURRENT_VALUE = 6;

@@ -123,9 +123,11 @@ final class ReplayedRun {
 
   private void saveRollbackTarget() {
     Model model = reference.getModel();
-    if (rollbackVersions.contains(model.getVersion())) {
+    if (rollbackVersions.contains(model.getVersion())
+        && !targetsByVersion.containsKey(model.getVersion())) {
       targetsByVersion.put(
-          model.getVersion(), new RollbackTarget(model, reference.getLearner().getJob()));
+          model.getVersion(),
+          new RollbackTarget(model.detachTable(), reference.getLearner().getJob()));
     }
   }
 

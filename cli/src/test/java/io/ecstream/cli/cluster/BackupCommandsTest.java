@@ -37,7 +37,8 @@ class BackupCommandsTest {
   void writeJob() throws IOException {
     runner = new CommandRunner(directory);
     Files.writeString(
-        directory.resolve("job.yaml"), "{features: [{name: x}], batch: {max_events: 50}}");
+        directory.resolve("job.yaml"),
+        "{features: [{name: x}, {name: stream, hashed: true}], hash_bits: 10, batch: {max_events: 50}}");
   }
 
   @AfterEach

@@ -118,7 +118,7 @@ class HashInferenceTest {
       delimiter = '|',
       textBlock =
           """
-      [{name: a, hashed: true}], hash_bits: 18                  | from 4 to 14
+      [{name: a, hashed: true}], hash_bits: 23                  | from 4 to 22
       [{name: a, hashed: true, scale: 2}]                       | no offset, scale
       [{name: a, keep_latest: 2}]                               | add hashed: true
       [{name: a, hashed: true, keep_latest: 9}], hash_bits: 6   | raise hash_bits

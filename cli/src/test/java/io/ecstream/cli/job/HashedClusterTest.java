@@ -33,6 +33,7 @@ class HashedClusterTest {
         {name: customer, hashed: true}, {name: date, hashed: true, keep_latest: 2}]
       crosses: [[stream, date], [customer, stream]]
       optimizer: {type: adaptive}
+      hash_bits: 18
       """;
 
   @RegisterExtension final SmallCluster cluster = new SmallCluster();
@@ -50,7 +51,7 @@ class HashedClusterTest {
             "model.json", runSuccessfully("model", "export", config, "--with-state").output());
     JsonNode model = MAPPER.readTree(exported.toFile());
     assertThat(model.get("hashed_weights"))
-        .hasSize(1 << 14)
+        .hasSize(1 << 18)
         .anyMatch(weight -> weight.asDouble() != 0);
 
     FutureTask<Integer> producer =
@@ -72,14 +73,14 @@ class HashedClusterTest {
     runSuccessfully("produce", config, writeEvents(1000));
     recordChange("--import", exported, "model", "import", config, exported);
     runSuccessfully("produce", config, writeEvents(1000));
-    Path resizedJob = writeFile("resized.yaml", JOB + "hash_bits: 10");
+    Path resizedJob = writeFile("resized.yaml", JOB.replace("hash_bits: 18", "hash_bits: 10"));
     assertThat(runForFailure("job", "update", config, resizedJob))
         .contains("discard all hashed weights");
     recordChange(
         "--job-update", resizedJob, "job", "update", config, "--replace-features", resizedJob);
     runSuccessfully("produce", config, writeEvents(1000));
     assertThat(runForFailure("model", "import", config, exported))
-        .contains("16384 hashed_weights", "1024");
+        .contains("262144 hashed_weights", "1024");
 
     Path results = directory.resolve("results.csv");
     runSuccessfully("consume", config, "--output", results, "--count", nextId);

@@ -1,5 +1,6 @@
 package io.ecstream.client;
 
+import com.google.protobuf.ByteString;
 import io.ecstream.protocol.v1.AdminGrpc;
 import io.ecstream.protocol.v1.BackupLeaseRequest;
 import io.ecstream.protocol.v1.BackupLeaseRequest.Action;
@@ -7,6 +8,8 @@ import io.ecstream.protocol.v1.BackupResults;
 import io.ecstream.protocol.v1.BackupResultsRequest;
 import io.ecstream.protocol.v1.BackupState;
 import io.ecstream.protocol.v1.BackupStateRequest;
+import io.ecstream.protocol.v1.BackupTable;
+import io.ecstream.protocol.v1.BackupTableRequest;
 import io.ecstream.protocol.v1.SinkPair;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,8 +20,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Reads one consistent backup of a running cluster, for {@code ecstream cluster backup}. Call
- * {@link #readState} once, and then {@link #readResults} until it returns empty. Each call fails
- * over to another sink. Not thread-safe.
+ * {@link #readState} once, {@link #readTable} for each of its tables, and then {@link #readResults}
+ * until it returns empty. Each call fails over to another sink. Not thread-safe.
  */
 public final class BackupReader implements AutoCloseable {
   private static final long RENEWAL_INTERVAL_MILLIS = 1_000;
@@ -79,7 +82,8 @@ public final class BackupReader implements AutoCloseable {
       state =
           new UnaryCaller(channels, scoringTimeout, 0)
               .callWaitingMethod(
-                  AdminGrpc.getReadBackupStateMethod(), BackupStateRequest.getDefaultInstance());
+                  AdminGrpc.getReadBackupStateMethod(),
+                  BackupStateRequest.newBuilder().setToken(token).build());
     } catch (UnknownOutcomeException e) {
       throw new ClientException(
           "no backup was taken: no sink scored the acknowledged events within %d s; check that the processors and sinks are running"
@@ -89,6 +93,20 @@ public final class BackupReader implements AutoCloseable {
       cursors.add(new PairCursor(config, state, pair));
     }
     return state;
+  }
+
+  /** Returns a whole table of hashed weights. */
+  public BackupTable readTable(long tableId) throws InterruptedException {
+    BackupTableRequest.Builder request = BackupTableRequest.newBuilder().setTableId(tableId);
+    ByteString content = ByteString.EMPTY;
+    BackupTable part;
+    do {
+      part =
+          caller.callMethod(
+              AdminGrpc.getReadBackupTableMethod(), request.setOffset(content.size()).build());
+      content = content.concat(part.getContent());
+    } while (content.size() < part.getTotalBytes());
+    return part.toBuilder().setContent(content).build();
   }
 
   /** Returns the next results of the pair that is furthest behind, or empty after the last. */

@@ -23,6 +23,9 @@ final class HashLayout {
   /** The key of a missing value, and of one that its column does not keep. */
   private static final long NO_KEY = 0;
 
+  /** The size of a region is a multiple of this. */
+  private static final int REGION_ALIGNMENT = 8;
+
   /** A hashed column. Its regions have the numbers from {@code firstRegion}. */
   record Column(int featureIndex, long seed, int regionCount, int firstRegion) {
     boolean expires() {
@@ -95,7 +98,7 @@ final class HashLayout {
       if (feature.keepLatest() > 0 && computeRegionSize(features, bits, feature) == 0) {
         throw new IllegalArgumentException(
             "features: keep_latest of '%s' is %d, which leaves fewer than %d weights for each value; reduce it, or raise hash_bits"
-                .formatted(feature.name(), feature.keepLatest(), HashedWeights.CHUNK_SIZE));
+                .formatted(feature.name(), feature.keepLatest(), REGION_ALIGNMENT));
       }
     }
   }
@@ -128,6 +131,11 @@ final class HashLayout {
       computeIndexes(crossKeys, starts[cross[0]], getRangeSize(columns.get(cross[0])), indexes);
       visitor.visitTerm(indexes, true);
     }
+  }
+
+  /** Returns the most entries of the table that {@code rowCount} rows select. */
+  int boundIndexCount(int rowCount) {
+    return (int) Math.min(tableSize, (long) rowCount * (columns.size() + crosses.length));
   }
 
   private int getRangeSize(Column column) {
@@ -183,7 +191,7 @@ final class HashLayout {
   }
 
   /** The finalizer of SplitMix64 (Steele, Lea and Flood, 2014). */
-  private static long mixBits(long bits) {
+  static long mixBits(long bits) {
     long mixed = (bits ^ (bits >>> 30)) * 0xBF58_476D_1CE4_E5B9L;
     mixed = (mixed ^ (mixed >>> 27)) * 0x94D0_49BB_1331_11EBL;
     return mixed ^ (mixed >>> 31);
@@ -198,7 +206,7 @@ final class HashLayout {
   private static int computeRegionSize(List<Feature> features, int bits, Feature feature) {
     int columnCount = (int) features.stream().filter(other -> other.keepLatest() > 0).count();
     int size = (1 << (bits - 1)) / columnCount / feature.keepLatest();
-    return size - size % HashedWeights.CHUNK_SIZE;
+    return size - size % REGION_ALIGNMENT;
   }
 
   /** Returns whether each term of both has the same indexes. */

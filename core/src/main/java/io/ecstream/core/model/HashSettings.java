@@ -12,13 +12,15 @@ import java.util.Set;
 public record HashSettings(List<Cross> crosses, int bits) {
   public static final int MIN_BITS = 4;
 
-  /** Every checkpoint holds the whole table. */
-  public static final int MAX_BITS = 14;
+  public static final int MAX_BITS = 22;
+
+  /** journal/large-models.md has the measurements. */
+  private static final int DEFAULT_BITS = 20;
 
   /** The most hashed columns and crosses together. So many weights have an exact float64 sum. */
   public static final int MAX_TERMS = 512;
 
-  public static final HashSettings DEFAULTS = new HashSettings(List.of(), MAX_BITS);
+  public static final HashSettings DEFAULTS = new HashSettings(List.of(), DEFAULT_BITS);
 
   /** Two hashed columns, each pair of whose values has a weight. */
   public record Cross(String first, String second) {

@@ -1,7 +1,5 @@
 package io.ecstream.core.model;
 
-import static io.ecstream.core.model.HashedWeights.CHUNK_BITS;
-import static io.ecstream.core.model.HashedWeights.CHUNK_SIZE;
 import static io.ecstream.core.model.HashedWeights.FIRST_LABEL_NUMBER;
 import static io.ecstream.core.model.HashedWeights.RESIDUAL_COUNT;
 import static io.ecstream.core.model.HashedWeights.RESIDUAL_SQUARE_SUM;
@@ -27,74 +25,79 @@ final class HashedOptimizer {
   private final HashLayout layout;
   private final OptimizerSettings settings;
 
-  // By table index, with one more element for the rows that lack a term. Zero between updates.
-  private final double[] gradients;
-  private final int[] rowCounts;
+  private final SparseGradient gradient = new SparseGradient();
 
-  /** The first {@link #columnIndexCount} belong to columns, and the others only to crosses. */
-  private final int[] touchedIndexes;
-
-  private int touchedCount;
+  /** So many indexes of the gradient belong to columns, and the later ones only to crosses. */
   private int columnIndexCount;
+
+  /** By the position in the gradient. */
+  private long[] entries = {};
 
   HashedOptimizer(HashLayout layout, OptimizerSettings settings) {
     this.layout = layout;
     this.settings = settings;
-    gradients = new double[layout.tableSize + 1];
-    rowCounts = new int[layout.tableSize + 1];
-    touchedIndexes = new int[layout.tableSize + 2];
   }
 
   /** {@code values} has the labelled rows of each hashed column, and {@code residuals} their e. */
   HashedWeights computeUpdate(HashedWeights previous, double[][] values, double[] residuals) {
-    HashedWeights next =
-        new HashedWeights(
-            previous.chunks.clone(), previous.latestValues.clone(), previous.history.clone());
+    double[] latestValues = previous.latestValues.clone();
+    double[] history = previous.history.clone();
+    BitSet replacedRegions = new BitSet();
     for (int index = 0; index < values.length; index++) {
       if (layout.columns.get(index).expires()) {
-        assignRegions(layout.columns.get(index), values[index], next);
+        replacedRegions.or(
+            assignRegions(layout.columns.get(index), values[index], latestValues, history));
       }
     }
-    touchedCount = 0;
+    gradient.reset(layout.boundIndexCount(residuals.length) + 1);
     layout.visitTerms(
         values,
         residuals.length,
-        next.latestValues,
-        (indexes, isCross) -> accumulateGradients(indexes, residuals, isCross));
-    double typicalResidual = updateTypicalResidual(next.history, residuals);
-    for (int position = 0; position < touchedCount; position++) {
-      int index = touchedIndexes[position];
-      if (index < layout.tableSize) {
-        double damping = position < columnIndexCount ? COLUMN_DAMPING : CROSS_DAMPING;
-        updateEntry(getWritableChunk(next, previous, index), index, damping * typicalResidual);
-      }
-      gradients[index] = 0;
-      rowCounts[index] = 0;
-    }
-    return next;
+        latestValues,
+        (indexes, isCross) -> {
+          gradient.addRows(indexes, residuals);
+          columnIndexCount = isCross ? columnIndexCount : gradient.getCount();
+        });
+    double typicalResidual = updateTypicalResidual(history, residuals);
+    WeightTable table =
+        previous
+            .getTable()
+            .updateEntries(
+                editor -> {
+                  replacedRegions.stream().forEach(region -> eraseRegion(editor, region));
+                  applyGradient(editor, typicalResidual);
+                });
+    return new HashedWeights(table, latestValues, history);
   }
 
-  /** Gives each new value, in row order, the region that has gone longest without a label. */
-  private void assignRegions(HashLayout.Column column, double[] values, HashedWeights table) {
+  /**
+   * Gives each new value, in row order, the region that has gone longest without a label, and
+   * returns those regions.
+   */
+  private static BitSet assignRegions(
+      HashLayout.Column column, double[] values, double[] latestValues, double[] history) {
     int start = FIRST_LABEL_NUMBER + column.firstRegion();
     int end = start + column.regionCount();
-    double labelNumber = Arrays.stream(table.history, start, end).max().orElseThrow();
+    double labelNumber = Arrays.stream(history, start, end).max().orElseThrow();
     BitSet replacedRegions = new BitSet();
     for (double value : values) {
       if (value > 0) {
-        int region = column.findRegion(table.latestValues, value);
+        int region = column.findRegion(latestValues, value);
         if (region < 0) {
-          region = findSmallest(table.history, start, end) - FIRST_LABEL_NUMBER;
-          table.latestValues[region] = value;
+          region = findSmallest(history, start, end) - FIRST_LABEL_NUMBER;
+          latestValues[region] = value;
           replacedRegions.set(region);
         }
-        table.history[FIRST_LABEL_NUMBER + region] = ++labelNumber;
+        history[FIRST_LABEL_NUMBER + region] = ++labelNumber;
       }
     }
-    for (int region : replacedRegions.stream().toArray()) {
-      int firstChunk = layout.regionStarts[region] / CHUNK_SIZE;
-      int endChunk = firstChunk + layout.regionSizes[region] / CHUNK_SIZE;
-      Arrays.fill(table.chunks, firstChunk, endChunk, table.chunks[table.chunks.length - 1]);
+    return replacedRegions;
+  }
+
+  private void eraseRegion(TableEditor editor, int region) {
+    int start = layout.regionStarts[region];
+    for (int index = start; index < start + layout.regionSizes[region]; index++) {
+      editor.setEntry(index, 0);
     }
   }
 
@@ -104,21 +107,6 @@ final class HashedOptimizer {
       smallest = values[index] < values[smallest] ? index : smallest;
     }
     return smallest;
-  }
-
-  private void accumulateGradients(int[] indexes, double[] residuals, boolean isCross) {
-    int count = touchedCount;
-    for (int row = 0; row < indexes.length; row++) {
-      int index = indexes[row];
-      // Without a branch, because first occurrences are unpredictable.
-      touchedIndexes[count] = index;
-      count += (rowCounts[index]++ - 1) >>> 31;
-      gradients[index] += residuals[row];
-    }
-    touchedCount = count;
-    if (!isCross) {
-      columnIndexCount = count;
-    }
   }
 
   /** Returns the root mean square of the recent residuals. */
@@ -133,31 +121,39 @@ final class HashedOptimizer {
     return Math.sqrt(squareSum / history[RESIDUAL_COUNT]);
   }
 
-  /** Copies the chunk of {@code index} unless {@code next} already has its own. */
-  @SuppressWarnings("ReferenceEquality") // Versions share chunks.
-  private static double[] getWritableChunk(HashedWeights next, HashedWeights previous, int index) {
-    int chunkIndex = index >>> CHUNK_BITS;
-    double[] chunk = next.chunks[chunkIndex];
-    if (chunk == previous.chunks[chunkIndex] || chunk == next.chunks[next.chunks.length - 1]) {
-      chunk = chunk.clone();
-      next.chunks[chunkIndex] = chunk;
+  /** Separate loops let the processor overlap many cache misses, and then many divisions. */
+  private void applyGradient(TableEditor editor, double typicalResidual) {
+    int count = gradient.getCount();
+    entries = entries.length < count ? new long[2 * count] : entries;
+    for (int position = 0; position < count; position++) {
+      entries[position] = editor.getEntry(gradient.getIndex(position));
     }
-    return chunk;
+    for (int position = 0; position < count; position++) {
+      double damping = position < columnIndexCount ? COLUMN_DAMPING : CROSS_DAMPING;
+      entries[position] = computeEntry(entries[position], position, damping * typicalResidual);
+    }
+    editor.reserveCapacity(count);
+    for (int position = 0; position < count; position++) {
+      if (gradient.getIndex(position) < layout.tableSize) {
+        editor.setEntry(gradient.getIndex(position), entries[position]);
+      }
+    }
   }
 
-  private void updateEntry(double[] chunk, int index, double damping) {
-    int entry = index & (CHUNK_SIZE - 1);
-    double slope = gradients[index] + rowCounts[index] * settings.l2() * chunk[entry];
+  private long computeEntry(long entry, int position, double damping) {
+    double weight = WeightTable.getWeight(entry);
+    double squaredSum = WeightTable.getSquaredSum(entry);
+    int rowCount = gradient.getRowCount(position);
+    double slope = gradient.getSum(position) + rowCount * settings.l2() * weight;
     double step = slope;
     if (settings.type() != OptimizerSettings.Type.SGD) {
       double decay =
           settings.type() == OptimizerSettings.Type.ADAPTIVE
-              ? AdaptiveOptimizer.computeDecay(rowCounts[index])
+              ? AdaptiveOptimizer.computeDecay(rowCount)
               : 1;
-      double squaredSum = chunk[CHUNK_SIZE + entry] * decay + slope * slope;
-      chunk[CHUNK_SIZE + entry] = squaredSum;
+      squaredSum = squaredSum * decay + slope * slope;
       step = RATE_FACTOR * slope / (damping + Math.sqrt(squaredSum) + EPSILON);
     }
-    chunk[entry] = HashedWeights.roundWeight(chunk[entry] - settings.learningRate() * step);
+    return HashedWeights.createEntry(weight - settings.learningRate() * step, squaredSum);
   }
 }

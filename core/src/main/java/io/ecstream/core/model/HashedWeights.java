@@ -1,22 +1,31 @@
 package io.ecstream.core.model;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.LongToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One immutable version of the table of hashed weights, with its training state. A version shares
- * its unchanged chunks with the previous one, so an update costs what it touches.
+ * One immutable version of the hashed weights, with their training state. Its {@link WeightTable}
+ * is too large for a checkpoint, so the serialized form has only the reference, and a version that
+ * was read from it lacks the table until {@link Model#withTable}. Little-endian:
+ *
+ * <pre>
+ * int64     id of the table
+ * int32     number of weights
+ * int32     number of entries that are not zero
+ * int32     region count r
+ * float64[] r latest values, then r + 2 values of the history
+ * </pre>
  *
  * <p>Every weight is a multiple of 2^-24 and at most 2^20 in magnitude, so the float64 sum of
  * {@link HashSettings#MAX_TERMS} weights is exact.
  */
 public final class HashedWeights {
-  /** The table of a job without hashed columns. */
+  /** The weights of a job without hashed columns. */
   public static final HashedWeights NONE = createEmpty(0, 0);
 
-  static final int CHUNK_BITS = 3;
-  static final int CHUNK_SIZE = 1 << CHUNK_BITS;
-  static final double MAX_WEIGHT = 0x1p20;
-  private static final int CHUNK_HEAP_BYTES = 16 + 2 * CHUNK_SIZE * Double.BYTES;
+  private static final double MAX_WEIGHT = 0x1p20;
   private static final double GRID = 0x1p-24;
   private static final double MAX_STATE_MAGNITUDE = 1e280;
 
@@ -32,87 +41,155 @@ public final class HashedWeights {
   /** From this index on, {@link #history} has the number of the last label of each region. */
   static final int FIRST_LABEL_NUMBER = 2;
 
-  /**
-   * A chunk has {@link #CHUNK_SIZE} weights and then their sums of squared gradients. The last one
-   * lies beyond the table and stays zero, for the rows that lack a term.
-   */
-  final double[][] chunks;
+  final TableReference reference;
 
   /** The value that each region of the {@link HashLayout} holds, or 0. */
   final double[] latestValues;
 
   final double[] history;
 
-  HashedWeights(double[][] chunks, double[] latestValues, double[] history) {
-    this.chunks = chunks;
+  private final @Nullable WeightTable table;
+
+  HashedWeights(WeightTable table, double[] latestValues, double[] history) {
+    this(table.getReference(), table, latestValues, history);
+  }
+
+  private HashedWeights(
+      TableReference reference,
+      @Nullable WeightTable table,
+      double[] latestValues,
+      double[] history) {
+    this.reference = reference;
+    this.table = table;
     this.latestValues = latestValues;
     this.history = history;
   }
 
   static HashedWeights createEmpty(int tableSize, int regionCount) {
-    double[][] chunks = new double[tableSize / CHUNK_SIZE + 1][];
-    Arrays.fill(chunks, new double[2 * CHUNK_SIZE]);
     return new HashedWeights(
-        chunks, new double[regionCount], new double[FIRST_LABEL_NUMBER + regionCount]);
+        WeightTable.createEmpty(tableSize),
+        new double[regionCount],
+        new double[FIRST_LABEL_NUMBER + regionCount]);
   }
 
   /**
-   * Returns a table from exported values, with its weights rounded to the grid.
+   * Returns the version with exported values, which it rounds.
    *
    * @param state as {@link #exportState} returns it, or empty to reset it
    * @throws IllegalArgumentException if they do not fit {@code layout}
    */
-  static HashedWeights importTable(
+  static HashedWeights importValues(
       HashLayout layout, double[] weights, double[] latestValues, double[] state) {
-    HashedWeights table = createEmpty(layout.tableSize, layout.regionStarts.length);
-    if (weights.length != layout.tableSize || latestValues.length != table.latestValues.length) {
+    int regionCount = layout.regionStarts.length;
+    if (weights.length != layout.tableSize || latestValues.length != regionCount) {
       throw new IllegalArgumentException(
           "the model has %d hashed_weights and %d latest_values, but the job has %d and %d; export a model of this job for their form, where zeros reset them"
-              .formatted(
-                  weights.length,
-                  latestValues.length,
-                  layout.tableSize,
-                  table.latestValues.length));
+              .formatted(weights.length, latestValues.length, layout.tableSize, regionCount));
     }
+    double[] history = new double[FIRST_LABEL_NUMBER + regionCount];
+    for (int region = 0; region < regionCount; region++) {
+      Ranges.requireRange("a value of latest_values", latestValues[region], 0, MAX_LABEL_NUMBER);
+      // A new value takes an unused region first.
+      history[FIRST_LABEL_NUMBER + region] = Math.signum(latestValues[region]);
+    }
+    for (int index = 0; state.length > 0 && index < history.length; index++) {
+      history[index] = state[weights.length + index];
+      Ranges.requireRange(
+          "a value of optimizer_state",
+          history[index],
+          0,
+          index < FIRST_LABEL_NUMBER ? MAX_STATE_MAGNITUDE : MAX_LABEL_NUMBER);
+    }
+    return new HashedWeights(importTable(weights, state), latestValues.clone(), history);
+  }
+
+  private static WeightTable importTable(double[] weights, double[] state) {
+    long[] entries = new long[weights.length + 1];
+    long id = TableReference.createEmpty(weights.length).id();
+    int usedCount = 0;
     for (int index = 0; index < weights.length; index++) {
       double squaredSum = state.length == 0 ? 0 : state[index];
       Ranges.requireRange("a value of hashed_weights", weights[index], -MAX_WEIGHT, MAX_WEIGHT);
       Ranges.requireRange(
           "a sum of squares in optimizer_state", squaredSum, 0, MAX_STATE_MAGNITUDE);
-      if (index % CHUNK_SIZE == 0) {
-        table.chunks[index / CHUNK_SIZE] = new double[2 * CHUNK_SIZE];
-      }
-      table.chunks[index / CHUNK_SIZE][index % CHUNK_SIZE] = roundWeight(weights[index]);
-      table.chunks[index / CHUNK_SIZE][CHUNK_SIZE + index % CHUNK_SIZE] = squaredSum + 0.0;
+      entries[index] = createEntry(weights[index], squaredSum);
+      id += TableReference.hashEntry(index, entries[index]);
+      usedCount += entries[index] == 0 ? 0 : 1;
     }
-    for (int region = 0; region < latestValues.length; region++) {
-      Ranges.requireRange("a value of latest_values", latestValues[region], 0, MAX_LABEL_NUMBER);
-      table.latestValues[region] = latestValues[region];
-      // A new value takes an unused region first.
-      table.history[FIRST_LABEL_NUMBER + region] = Math.signum(latestValues[region]);
+    return WeightTable.wrapEntries(
+        entries, new TableReference(id, weights.length, usedCount), /* isDetached= */ true);
+  }
+
+  /** Rounds the weight to the grid. Rounding that to float32 keeps it on the grid. */
+  static long createEntry(double weight, double squaredSum) {
+    return WeightTable.packEntry(
+        (float) (Math.rint(Math.clamp(weight, -MAX_WEIGHT, MAX_WEIGHT) / GRID) * GRID + 0.0),
+        (float) (Math.min(squaredSum, Float.MAX_VALUE) + 0.0));
+  }
+
+  /** Throws {@link IllegalArgumentException} if a count is invalid. */
+  static HashedWeights readFrom(ByteBuffer source) {
+    TableReference reference = TableReference.readFrom(source);
+    int regionCount = source.getInt();
+    Ranges.requireRange(
+        "the number of hashed weights", reference.size(), 1, 1 << HashSettings.MAX_BITS);
+    Ranges.requireRange("the number of latest values", regionCount, 0, reference.size());
+    double[] latestValues = new double[regionCount];
+    double[] history = new double[FIRST_LABEL_NUMBER + regionCount];
+    source.asDoubleBuffer().get(latestValues).get(history);
+    source.position(source.position() + (latestValues.length + history.length) * Double.BYTES);
+    return new HashedWeights(
+        reference,
+        reference.usedCount() == 0 ? WeightTable.createEmpty(reference.size()) : null,
+        latestValues,
+        history);
+  }
+
+  void writeTo(ByteBuffer target) {
+    reference.writeTo(target);
+    target.putInt(latestValues.length);
+    Arrays.stream(latestValues).forEach(target::putDouble);
+    Arrays.stream(history).forEach(target::putDouble);
+  }
+
+  int getByteCount() {
+    return TableReference.BYTES
+        + Integer.BYTES
+        + (latestValues.length + history.length) * Double.BYTES;
+  }
+
+  HashedWeights withTable(WeightTable loaded) {
+    if (!loaded.getReference().equals(reference)) {
+      throw new IllegalArgumentException(
+          "the table is %s, expected %s".formatted(loaded.getReference(), reference));
     }
-    for (int index = 0; state.length > 0 && index < table.history.length; index++) {
-      table.history[index] = state[weights.length + index];
-      Ranges.requireRange(
-          "a value of optimizer_state",
-          table.history[index],
-          0,
-          index < FIRST_LABEL_NUMBER ? MAX_STATE_MAGNITUDE : MAX_LABEL_NUMBER);
+    return new HashedWeights(loaded, latestValues, history);
+  }
+
+  public TableReference getReference() {
+    return reference;
+  }
+
+  /** Returns false for a version that has only the reference of its table. */
+  public boolean hasTable() {
+    return table != null;
+  }
+
+  /** Requires {@link #hasTable}, as every use of the weights does. */
+  public WeightTable getTable() {
+    if (table == null) {
+      throw new IllegalStateException("the table " + reference + " is not loaded");
     }
     return table;
   }
 
-  static double roundWeight(double weight) {
-    return Math.rint(Math.clamp(weight, -MAX_WEIGHT, MAX_WEIGHT) / GRID) * GRID + 0.0;
-  }
-
   /** Returns the number of weights, which is 0 for a job without hashed columns. */
   public int getSize() {
-    return (chunks.length - 1) * CHUNK_SIZE;
+    return reference.size();
   }
 
   public double[] exportWeights() {
-    return collectVariable(0, getSize());
+    return collectValues(WeightTable::getWeight, getSize());
   }
 
   /** Returns the value that each region holds, or 0 for an unused region. */
@@ -122,54 +199,34 @@ public final class HashedWeights {
 
   /** Returns each sum of squared gradients and then the history; nothing for {@link #NONE}. */
   double[] exportState() {
-    double[] state = collectVariable(CHUNK_SIZE, getStateLength());
+    double[] state = collectValues(WeightTable::getSquaredSum, getStateLength());
     System.arraycopy(history, 0, state, getSize(), state.length - getSize());
     return state;
-  }
-
-  /** Returns about the memory of a version that differs in up to {@code entryCount} entries. */
-  long boundUpdateBytes(long entryCount) {
-    return entryCount == 0
-        ? 0
-        : (long) chunks.length * Integer.BYTES
-            + Math.min(entryCount, chunks.length) * CHUNK_HEAP_BYTES;
   }
 
   int getStateLength() {
     return getSize() == 0 ? 0 : getSize() + history.length;
   }
 
-  /** Returns each row's exact sum of weights; {@code values} are as in {@link HashLayout}. */
-  double[] sumWeights(HashLayout layout, double[][] values, int rowCount) {
-    double[] sums = new double[rowCount];
-    layout.visitTerms(values, rowCount, latestValues, (indexes, _) -> addWeights(indexes, sums));
-    return sums;
-  }
-
-  private void addWeights(int[] indexes, double[] sums) {
-    for (int row = 0; row < sums.length; row++) {
-      sums[row] += chunks[indexes[row] >>> CHUNK_BITS][indexes[row] & (CHUNK_SIZE - 1)];
-    }
-  }
-
-  private double[] collectVariable(int chunkOffset, int length) {
+  private double[] collectValues(LongToDoubleFunction readValue, int length) {
+    long[] entries = getTable().copyEntries();
     double[] values = new double[length];
-    for (int chunk = 0; chunk < chunks.length - 1; chunk++) {
-      System.arraycopy(chunks[chunk], chunkOffset, values, chunk * CHUNK_SIZE, CHUNK_SIZE);
+    for (int index = 0; index < getSize(); index++) {
+      values[index] = readValue.applyAsDouble(entries[index]);
     }
     return values;
   }
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof HashedWeights table
-        && Arrays.deepEquals(chunks, table.chunks)
-        && Arrays.equals(latestValues, table.latestValues)
-        && Arrays.equals(history, table.history);
+    return other instanceof HashedWeights weights
+        && reference.equals(weights.reference)
+        && Arrays.equals(latestValues, weights.latestValues)
+        && Arrays.equals(history, weights.history);
   }
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(history);
+    return reference.hashCode();
   }
 }

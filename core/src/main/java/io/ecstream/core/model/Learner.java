@@ -74,8 +74,7 @@ public final class Learner {
 
   /** Returns about the most memory that the hashed weights of one more version take. */
   public long boundHashedUpdateBytes(int labelledCount) {
-    return emptyTable.boundUpdateBytes(
-        (long) labelledCount * (hashedIndexes.length + job.hashing().crosses().size()));
+    return (long) hashLayout.boundIndexCount(labelledCount) * TableChanges.ENTRY_BYTES;
   }
 
   /** Returns version 0. */
@@ -102,11 +101,8 @@ public final class Learner {
     return standardizer.standardizeColumns(matrix);
   }
 
-  /**
-   * Returns the exact sum of the hashed weights of each row, given a matrix of only the hashed
-   * columns.
-   */
-  public double[] sumHashedWeights(Model model, FloatMatrix hashedColumns) {
+  /** Unpacks a matrix of only the hashed columns, for {@link HashedLookup#sumWeights}. */
+  public HashedLookup prepareLookup(Model model, FloatMatrix hashedColumns) {
     int rowCount = hashedColumns.getRowCount();
     double[][] values = new double[hashedIndexes.length][];
     ColumnReader reader = hashedColumns.readColumns();
@@ -114,7 +110,7 @@ public final class Learner {
       values[index] = new double[rowCount + ColumnReader.PADDING];
       reader.readColumn(values[index]);
     }
-    return model.getHashedWeights().sumWeights(hashLayout, values, rowCount);
+    return new HashedLookup(hashLayout, model.getHashedWeights(), values, rowCount);
   }
 
   /** Returns the exact margin of each standardized row, rounded once. */
@@ -125,9 +121,12 @@ public final class Learner {
     int[] rowIndexes =
         IntStream.range(0, LittleEndian.countRows(rows, job.getFeatureCount())).toArray();
     double[] hashedSums =
-        model
-            .getHashedWeights()
-            .sumWeights(hashLayout, readHashedValues(rows, rowIndexes), rowIndexes.length);
+        new HashedLookup(
+                hashLayout,
+                model.getHashedWeights(),
+                readHashedValues(rows, rowIndexes),
+                rowIndexes.length)
+            .sumForScoring();
     return computeMargins(model.getCoefficients(), rows, hashedSums);
   }
 
@@ -182,7 +181,8 @@ public final class Learner {
     }
     HashedWeights table = model.getHashedWeights();
     double[][] values = readHashedValues(rows, labelledRows);
-    double[] hashedTerms = table.sumWeights(hashLayout, values, labelledRows.length);
+    double[] hashedTerms =
+        new HashedLookup(hashLayout, table, values, labelledRows.length).sumForTraining();
     Gradient gradient =
         calculators
             .get()
@@ -312,7 +312,7 @@ public final class Learner {
     double[] hashedState =
         Arrays.copyOfRange(state, Math.min(denseLength, state.length), state.length);
     return model.withHashedWeights(
-        HashedWeights.importTable(hashLayout, hashedWeights, latestValues, hashedState));
+        HashedWeights.importValues(hashLayout, hashedWeights, latestValues, hashedState));
   }
 
   private static void requireStateLength(double[] state, int expectedLength) {

@@ -17,14 +17,17 @@ import org.jspecify.annotations.Nullable;
  * int32     optimizer state length s
  * float64[] n coefficients: the weights, then the intercept
  * float64[] s optimizer state values
- * int64     in format 2: the version that the following is the difference from, or -1 for zeros
- * ...       in format 2: the {@link HashedWeightsCodec hashed weights}
+ * ...       in format 2: the {@link HashedWeights}, with only a reference to their table
+ * int64     in an update: the id of the table that the following changes apply to
+ * ...       in an update: the {@link TableChanges}
  * </pre>
  */
 public final class Model {
   private static final int FORMAT_VERSION = 1;
   private static final int HASHED_FORMAT_VERSION = 2;
-  private static final long NO_BASE_VERSION = -1;
+
+  private static final int COEFFICIENT_COUNT_OFFSET = 12;
+  private static final int STATE_LENGTH_OFFSET = 16;
   private static final int HEADER_BYTES = 20;
 
   private final long version;
@@ -39,7 +42,30 @@ public final class Model {
     this.optimizerState = optimizerState;
   }
 
-  /** Reads what {@link #toBytes} wrote; throws {@link IllegalArgumentException} otherwise. */
+  /**
+   * Returns the table that the model in {@code bytes} needs, without reading the rest. Returns null
+   * if it has none or one of zeros, and if {@code bytes} are no model.
+   */
+  public static @Nullable TableReference findTableReference(ByteBuffer bytes) {
+    ByteBuffer source = LittleEndian.viewBytes(bytes);
+    if (source.remaining() < HEADER_BYTES || source.getInt(0) != HASHED_FORMAT_VERSION) {
+      return null;
+    }
+    long valueCount =
+        Integer.toUnsignedLong(source.getInt(COEFFICIENT_COUNT_OFFSET))
+            + Integer.toUnsignedLong(source.getInt(STATE_LENGTH_OFFSET));
+    long offset = HEADER_BYTES + valueCount * Double.BYTES;
+    if (offset + TableReference.BYTES > source.limit()) {
+      return null;
+    }
+    TableReference reference = TableReference.readFrom(source.position((int) offset));
+    return reference.usedCount() == 0 ? null : reference;
+  }
+
+  /**
+   * Reads what {@link #toBytes} wrote; throws {@link IllegalArgumentException} otherwise. A model
+   * with hashed weights then needs {@link #withTable}.
+   */
   public static Model fromBytes(ByteBuffer bytes) {
     return readModel(bytes, null);
   }
@@ -80,50 +106,59 @@ public final class Model {
           version,
           coefficients,
           state,
-          tableBytes == 0 ? HashedWeights.NONE : readTable(source, previous));
+          tableBytes == 0 ? HashedWeights.NONE : readHashedWeights(source, previous));
     } catch (BufferUnderflowException _) {
       throw createLengthError(bytes);
     }
   }
 
-  private static HashedWeights readTable(ByteBuffer source, @Nullable Model previous) {
-    long baseVersion = source.getLong();
-    if (baseVersion == NO_BASE_VERSION) {
-      return HashedWeightsCodec.readTable(source, HashedWeights.NONE);
+  private static HashedWeights readHashedWeights(ByteBuffer source, @Nullable Model previous) {
+    HashedWeights weights = HashedWeights.readFrom(source);
+    if (!source.hasRemaining()) {
+      return weights;
     }
-    if (previous == null || previous.version != baseVersion) {
+    if (previous == null || previous.hashedWeights.reference.id() != source.getLong()) {
       throw new IllegalArgumentException(
-          "the bytes are an update of model version %d, but were applied to %s"
-              .formatted(baseVersion, previous));
+          "the bytes are an update of other hashed weights than those of " + previous);
     }
-    return HashedWeightsCodec.readTable(source, previous.hashedWeights);
+    TableChanges changes = TableChanges.readFrom(source, weights.getSize());
+    return weights.withTable(
+        previous.hashedWeights.getTable().applyChanges(changes, weights.reference));
   }
 
   public ByteBuffer toBytes() {
-    return writeModel(NO_BASE_VERSION, HashedWeights.NONE);
+    return writeModel(0).rewind();
   }
 
-  /** Like {@link #toBytes}, but omits the hashed weights that equal those of {@code previous}. */
+  /** Like {@link #toBytes}, with the entries that the update of {@code previous} has changed. */
   public ByteBuffer encodeUpdate(Model previous) {
-    return previous.hashedWeights.getSize() == hashedWeights.getSize()
-        ? writeModel(previous.version, previous.hashedWeights)
-        : toBytes();
+    TableChanges changes =
+        hashedWeights.getSize() > 0 && hashedWeights.hasTable()
+            ? hashedWeights.getTable().findChangesFrom(previous.hashedWeights.reference)
+            : null;
+    if (changes == null) {
+      return toBytes();
+    }
+    ByteBuffer target = writeModel(Long.BYTES + changes.getByteCount());
+    changes.writeTo(target.putLong(previous.hashedWeights.reference.id()));
+    return target.rewind();
   }
 
-  private ByteBuffer writeModel(long baseVersion, HashedWeights base) {
-    HashedWeightsCodec table =
-        hashedWeights.getSize() == 0 ? null : new HashedWeightsCodec(hashedWeights, base);
+  /** Returns a buffer that has {@code extraBytes} remaining. */
+  private ByteBuffer writeModel(int extraBytes) {
+    boolean isHashed = hashedWeights.getSize() > 0;
     int denseBytes = HEADER_BYTES + (coefficients.length + optimizerState.length) * Double.BYTES;
     ByteBuffer target =
         LittleEndian.allocateBytes(
-            denseBytes + (table == null ? 0 : Long.BYTES + table.getByteCount()));
-    target.putInt(table == null ? FORMAT_VERSION : HASHED_FORMAT_VERSION).putLong(version);
+            denseBytes + (isHashed ? hashedWeights.getByteCount() : 0) + extraBytes);
+    target.putInt(isHashed ? HASHED_FORMAT_VERSION : FORMAT_VERSION).putLong(version);
     target.putInt(coefficients.length).putInt(optimizerState.length);
     target.asDoubleBuffer().put(coefficients).put(optimizerState);
-    if (table != null) {
-      table.writeTable(target.position(denseBytes).putLong(baseVersion));
+    target.position(denseBytes);
+    if (isHashed) {
+      hashedWeights.writeTo(target);
     }
-    return target.rewind();
+    return target;
   }
 
   /** Returns the number of updates, imports, rollbacks and job updates that produced this model. */
@@ -137,6 +172,22 @@ public final class Model {
 
   Model withHashedWeights(HashedWeights table) {
     return new Model(version, coefficients, optimizerState, table);
+  }
+
+  /** Returns this model with {@code table}, which must have the reference of its hashed weights. */
+  public Model withTable(WeightTable table) {
+    return withHashedWeights(hashedWeights.withTable(table));
+  }
+
+  /** Returns this model in a form that may be kept for long; see {@link WeightTable#detach}. */
+  public Model detachTable() {
+    return withTable(hashedWeights.getTable().detach());
+  }
+
+  /** Returns this model with hashed weights of zero, which have no training state. */
+  public Model resetHashedWeights() {
+    return withHashedWeights(
+        HashedWeights.createEmpty(hashedWeights.getSize(), hashedWeights.latestValues.length));
   }
 
   public HashedWeights getHashedWeights() {

@@ -74,7 +74,7 @@ class HashedColumnsTest {
   void roundsTheSumOfDenseAndHashedTermsOnce() {
     Learner learner = run.getLearner();
     for (int trial = 0; trial < 300; trial++) {
-      double hashedWeight = random.nextInt(-1 << 30, 1 << 30) * 0x1p-24;
+      double hashedWeight = (float) (random.nextInt(-1 << 30, 1 << 30) * 0x1p-24);
       double[] weights = new double[1 << 14];
       weights[3103] = hashedWeight;
       double intercept = Math.scalb(random.nextGaussian(), -random.nextInt(70));
@@ -99,7 +99,7 @@ class HashedColumnsTest {
     Learner learner = run.getLearner();
     Model follower = learner.createInitialModel();
     List<Model> versions = new ArrayList<>();
-    List<ByteBuffer> versionBytes = new ArrayList<>();
+    List<double[]> versionWeights = new ArrayList<>();
     for (int batch = 0; batch < 40; batch++) {
       double[] rows = drawRows(300, batch);
       double[] labels =
@@ -124,15 +124,22 @@ class HashedColumnsTest {
           .isEqualTo(next);
       follower = follower.applyUpdate(next.encodeUpdate(previous));
       assertThat(follower).isEqualTo(next);
+      assertThat(follower.exportState()).isEqualTo(next.exportState());
       versions.add(next);
-      versionBytes.add(next.toBytes());
+      versionWeights.add(next.getHashedWeights().exportWeights());
     }
-    assertThat(versionBytes.stream().map(Model::fromBytes)).containsExactlyElementsOf(versions);
+    assertThat(versions).map(version -> Model.fromBytes(version.toBytes())).isEqualTo(versions);
+    assertThat(versions)
+        .map(version -> version.getHashedWeights().exportWeights())
+        .containsExactlyElementsOf(versionWeights);
     ByteBuffer update = versions.getLast().encodeUpdate(versions.get(38));
-    assertThat(update.remaining()).isLessThan(versionBytes.getLast().remaining() / 2);
+    assertThat(update.remaining())
+        .isLessThan(
+            TableSnapshot.encodeTable(versions.getLast().getHashedWeights().getTable()).remaining()
+                / 2);
     assertThatIllegalArgumentException()
         .isThrownBy(() -> versions.get(5).applyUpdate(update))
-        .withMessageContaining("an update of model version 39");
+        .withMessageContaining("an update of other hashed weights");
   }
 
   @Test
@@ -164,9 +171,13 @@ class HashedColumnsTest {
   void keepsTheWeightsThroughAJobUpdateUnlessTheirIndexesChange() {
     trainRow("ACME", "d1", 1);
     HashedWeights table = run.getModel().getHashedWeights();
-    run.updateJob(Job.withDefaults(List.of(DATE, Feature.createHashed("lane", 0), CUSTOMER)));
+    run.updateJob(
+        Job.withDefaults(List.of(DATE, Feature.createHashed("lane", 0), CUSTOMER))
+            .withHashing(JOB.hashing()));
     assertThat(run.getModel().getHashedWeights()).isEqualTo(table);
-    run.updateJob(Job.withDefaults(List.of(Feature.createHashed("date", 3), CUSTOMER)));
+    run.updateJob(
+        Job.withDefaults(List.of(Feature.createHashed("date", 3), CUSTOMER))
+            .withHashing(JOB.hashing()));
     assertThat(run.getModel().getHashedWeights().exportWeights()).containsOnly(0);
     run.updateJob(Job.withDefaults(List.of(new Feature("customer", 0, 1))));
     assertThat(run.getModel().getHashedWeights()).isEqualTo(HashedWeights.NONE);

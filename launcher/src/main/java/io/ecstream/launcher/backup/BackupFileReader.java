@@ -3,8 +3,11 @@ package io.ecstream.launcher.backup;
 import static io.ecstream.launcher.backup.BackupHeader.HEADER_BYTES;
 
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+import com.google.protobuf.Parser;
 import io.ecstream.protocol.v1.BackupManifest;
 import io.ecstream.protocol.v1.BackupResults;
+import io.ecstream.protocol.v1.BackupTable;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -50,14 +53,24 @@ final class BackupFileReader implements Closeable {
     return manifest;
   }
 
+  /** Returns the tables, which must be read before the results. */
+  Iterator<BackupTable> iterateTables() {
+    return Iterators.limit(
+        iterateMessages(BackupTable.parser()), manifest.getState().getTableIdsCount());
+  }
+
   /** Returns the results that no earlier iterator has returned. */
   Iterator<BackupResults> iterateResults() {
+    return iterateMessages(BackupResults.parser());
+  }
+
+  private <T> Iterator<T> iterateMessages(Parser<T> parser) {
     return new AbstractIterator<>() {
       @Override
-      protected @Nullable BackupResults computeNext() {
+      protected @Nullable T computeNext() {
         try {
-          BackupResults results = BackupResults.parseDelimitedFrom(body);
-          return results == null ? endOfData() : results;
+          T message = parser.parseDelimitedFrom(body);
+          return message == null ? endOfData() : message;
         } catch (IOException e) {
           throw new UncheckedIOException(e);
         }

@@ -12,7 +12,8 @@ import java.nio.file.Path;
  *   8  format version  4
  *  12  body length     8
  *  20  CRC-32C         4   of the body
- *  24  body: a BackupManifest, then any number of BackupResults, each after its varint length
+ *  24  body: a BackupManifest, one whole BackupTable for each of its table_ids, and any number of
+ *      BackupResults, each after its varint length
  * </pre>
  */
 record BackupHeader(long bodyBytes, int bodyChecksum) {

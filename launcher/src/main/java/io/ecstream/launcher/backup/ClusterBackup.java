@@ -43,6 +43,9 @@ public final class ClusterBackup {
       BackupManifest manifest =
           configFiles.toBuilder().setState(state).setTimeMillis(System.currentTimeMillis()).build();
       writer.appendMessage(manifest);
+      for (long tableId : state.getTableIdsList()) {
+        writer.appendMessage(reader.readTable(tableId));
+      }
       for (Optional<BackupResults> results = reader.readResults();
           results.isPresent();
           results = reader.readResults()) {

@@ -77,7 +77,7 @@ public final class ClusterRestore implements Closeable {
     if (!directory.hasConfigFile()) {
       FileReplacement.replaceText(directory.getConfigFile(), getManifest().getClusterFile());
     }
-    restorer.restoreDirectories(nodes, reader.iterateResults());
+    restorer.restoreDirectories(nodes, reader.iterateTables(), reader.iterateResults());
     return nodes;
   }
 

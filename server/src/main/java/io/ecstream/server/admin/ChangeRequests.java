@@ -22,12 +22,15 @@ import io.ecstream.server.metadata.Outcome;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Responder;
 import io.ecstream.server.scoring.ModelCodec;
+import io.ecstream.server.tables.SinkTables;
+import io.ecstream.server.tables.TableLoader;
 import io.ecstream.server.wire.ChangeModel;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.Command;
 import io.ecstream.server.wire.JobEntry;
 import io.ecstream.server.wire.OrderedBatch;
 import io.grpc.Status;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -58,8 +61,14 @@ public final class ChangeRequests {
   private final MetadataReplica replica;
   private final JobCatalog jobs;
   private final HistoryRequests history;
+  private final SinkTables tables;
 
-  public ChangeRequests(Environment environment, MetadataReplica replica, HistoryRequests history) {
+  public ChangeRequests(
+      Environment environment,
+      MetadataReplica replica,
+      HistoryRequests history,
+      SinkTables tables) {
+    this.tables = tables;
     this.environment = environment;
     this.replica = replica;
     this.history = history;
@@ -68,7 +77,7 @@ public final class ChangeRequests {
 
   public void updateJob(UpdateJobRequest request, Responder<ChangeResponse> responder) {
     environment.compute(
-        () -> parseJob(request.getJobFile()),
+        () -> captureFailure(() -> JobFile.parseText(request.getJobFile())),
         parsed ->
             startCall(
                 request.getChangeToken(),
@@ -87,7 +96,7 @@ public final class ChangeRequests {
                     .setBatch(change.getBatch())
                     .setFirstOffset(change.getFirstOffset())
                     .build()),
-        call -> submitChange(call, () -> createImport(request)));
+        call -> submitImport(call, request));
   }
 
   public void rollBackModel(RollBackModelRequest request, Responder<ChangeResponse> responder) {
@@ -137,14 +146,40 @@ public final class ChangeRequests {
   }
 
   private void submitChange(ChangeCall call, Supplier<ChangeModel.Builder> factory) {
+    submitChange(call, jobs.getLatestEpoch(), factory);
+  }
+
+  /** {@code factory} has validated the change against the job of {@code jobEpoch}. */
+  private void submitChange(ChangeCall call, long jobEpoch, Supplier<ChangeModel.Builder> factory) {
     ChangeModel.Builder change;
     try {
-      change = factory.get().setValidatedJobEpoch(jobs.getLatestEpoch());
+      change = factory.get().setValidatedJobEpoch(jobEpoch);
     } catch (IllegalArgumentException exception) {
       failCall(call, Status.INVALID_ARGUMENT.withDescription(exception.getMessage()));
       return;
     }
-    replica.submitCommand(call.createCommand(change), call::completeCall);
+    tables
+        .commands()
+        .submitCommand(
+            List.of(change.getChange().getRestoredModel()),
+            call.createCommand(change),
+            call::completeCall);
+  }
+
+  /** Millions of hashed weights would pause the role thread, so a worker reads those. */
+  private void submitImport(ChangeCall call, ImportModelRequest request) {
+    long epoch = jobs.getLatestEpoch();
+    Learner learner = getLatestLearner();
+    Learner origin = jobs.findLearner(request.getJobEpoch());
+    Supplier<Supplier<Model>> reader =
+        () -> captureFailure(() -> readImport(request, origin, learner, epoch));
+    Consumer<Supplier<Model>> completion =
+        model -> submitChange(call, epoch, () -> createImport(request, learner, model.get()));
+    if (learner.hasHashedColumns()) {
+      environment.compute(reader, completion);
+    } else {
+      completion.accept(reader.get());
+    }
   }
 
   /**
@@ -164,11 +199,11 @@ public final class ChangeRequests {
                 outcome instanceof Outcome.Applied ? new Outcome.Failed(status) : outcome));
   }
 
-  /** Runs on a worker, which must not throw, so the supplier throws for an invalid job. */
-  private static Supplier<Job> parseJob(String jobFile) {
+  /** A worker must not throw, so the returned supplier throws what {@code task} has. */
+  private static <T> Supplier<T> captureFailure(Supplier<T> task) {
     try {
-      Job job = JobFile.parseText(jobFile);
-      return () -> job;
+      T result = task.get();
+      return () -> result;
     } catch (IllegalArgumentException exception) {
       return () -> {
         throw exception;
@@ -186,6 +221,7 @@ public final class ChangeRequests {
 
     Job previous = getLatestLearner().getJob();
     previous.validateSuccessor(job);
+    TableLoader.validateHeap(job);
     if (!previous.columns().hasSameLabels(job.columns())) {
       // A producer may still use the columns of any earlier job.
       for (long earlierEpoch = jobs.getFeaturesEpoch(epoch); earlierEpoch > 0; ) {
@@ -206,41 +242,47 @@ public final class ChangeRequests {
     return createCommand(ChangeKind.CHANGE_KIND_JOB_UPDATE).setJob(entry);
   }
 
-  private ChangeModel.Builder createImport(ImportModelRequest request) {
-    Learner learner = getLatestLearner();
-    Learner origin = jobs.findLearner(request.getJobEpoch());
+  /**
+   * Returns the model of {@code request} for {@code learner}, which has the job of {@code epoch}.
+   */
+  private static Model readImport(
+      ImportModelRequest request, @Nullable Learner origin, Learner learner, long epoch) {
     if (origin == null
         || !origin.getJob().features().equals(learner.getJob().features())
         || !origin.getJob().hashing().equals(learner.getJob().hashing())) {
       throw new IllegalArgumentException(
           "the coefficients are for job_epoch %d, but the latest job (epoch %d) has other features or another scaling; import coefficients for that job"
-              .formatted(request.getJobEpoch(), jobs.getLatestEpoch()));
+              .formatted(request.getJobEpoch(), epoch));
     }
     learner.validateCoefficients(CoefficientArrays.toArray(request.getCoefficients()));
     Learner owner = request.getOptimizerStateCount() == 0 ? learner : origin;
     Model model =
         ModelMessages.importModel(
             owner, 0, request.getCoefficients(), request.getOptimizerStateList());
+    return learner.convertModel(model, owner.getJob(), 0);
+  }
+
+  private ChangeModel.Builder createImport(
+      ImportModelRequest request, Learner learner, Model model) {
     ChangeModel.Builder command = createCommand(ChangeKind.CHANGE_KIND_IMPORT);
     if (request.getOptimizerStateCount() == 0 && !learner.hasHashedColumns()) {
       command.getChangeBuilder().setImportedModel(request.getCoefficients());
       return command;
     }
-    return setRestoredModel(command, model, owner);
+    tables.loader().addTable(model);
+    return setRestoredModel(command, model);
   }
 
   private ChangeModel.Builder createRollback(Checkpoint saved) {
     Learner origin = jobs.getLearner(saved.getJobEpoch());
+    Model model = ModelCodec.readModel(saved, origin);
     return setRestoredModel(
         createCommand(ChangeKind.CHANGE_KIND_ROLLBACK),
-        ModelCodec.readModel(saved, origin),
-        origin);
+        getLatestLearner().convertModel(model, origin.getJob(), model.getVersion()));
   }
 
-  private ChangeModel.Builder setRestoredModel(
-      ChangeModel.Builder command, Model model, Learner origin) {
-    Model converted = getLatestLearner().convertModel(model, origin.getJob(), model.getVersion());
-    command.getChangeBuilder().setRestoredModel(ByteString.copyFrom(converted.toBytes()));
+  private static ChangeModel.Builder setRestoredModel(ChangeModel.Builder command, Model model) {
+    command.getChangeBuilder().setRestoredModel(ByteString.copyFrom(model.toBytes()));
     return command;
   }
 

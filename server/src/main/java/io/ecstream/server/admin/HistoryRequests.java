@@ -1,10 +1,6 @@
 package io.ecstream.server.admin;
 
-import io.ecstream.config.ModelMessages;
-import io.ecstream.core.model.Feature;
-import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
-import io.ecstream.core.model.Model;
 import io.ecstream.protocol.v1.ExportModelRequest;
 import io.ecstream.protocol.v1.ExportModelResponse;
 import io.ecstream.protocol.v1.GetJobRequest;
@@ -12,18 +8,16 @@ import io.ecstream.protocol.v1.JobFileResponse;
 import io.ecstream.protocol.v1.ListModelsResponse;
 import io.ecstream.server.metadata.JobCatalog;
 import io.ecstream.server.metadata.MetadataReplica;
-import io.ecstream.server.metadata.Outcome;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Responder;
 import io.ecstream.server.runtime.Timeouts;
 import io.ecstream.server.scoring.ModelCodec;
+import io.ecstream.server.tables.SinkTables;
 import io.ecstream.server.wire.Checkpoint;
-import io.ecstream.server.wire.Command;
 import io.grpc.Status;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -39,10 +33,12 @@ public final class HistoryRequests {
   private final Environment environment;
   private final MetadataReplica replica;
   private final JobCatalog jobs;
+  private final ModelExports exports;
   private final Deque<WaitingCall> waitingCalls = new ArrayDeque<>();
   private final Deque<TimedCall> timedCalls = new ArrayDeque<>();
 
-  public HistoryRequests(Environment environment, MetadataReplica replica) {
+  public HistoryRequests(Environment environment, MetadataReplica replica, SinkTables tables) {
+    exports = new ModelExports(environment, replica, tables);
     this.environment = environment;
     this.replica = replica;
     jobs = replica.getJobs();
@@ -86,7 +82,9 @@ public final class HistoryRequests {
   public void exportModel(ExportModelRequest request, Responder<ExportModelResponse> responder) {
     replica.readCurrentState(
         responder::fail,
-        _ -> selectModel(request, responder::fail, saved -> saveExport(request, saved, responder)));
+        _ ->
+            selectModel(
+                request, responder::fail, saved -> exports.exportModel(request, saved, responder)));
   }
 
   /** Answers the calls that wait for {@code latest}, the state after the sink's latest result. */
@@ -169,45 +167,6 @@ public final class HistoryRequests {
   private KeptModels collectModels(Checkpoint latest) {
     return new KeptModels(
         replica.getState(), latest, jobs.getLearner(0), environment.getUnixTimeMillis());
-  }
-
-  private void saveExport(
-      ExportModelRequest request, Checkpoint saved, Responder<ExportModelResponse> responder) {
-    if (!request.getIncludesJob() && !getFeatures(saved.getJobEpoch()).equals(getFeatures(0))) {
-      responder.fail(
-          Status.INVALID_ARGUMENT.withDescription(
-              "the model has other features or another scaling than the cluster's first job; set includes_job, and read them from the response"));
-      return;
-    }
-    Model model = ModelCodec.readModel(saved, jobs.getLearner(0));
-    ExportModelResponse.Builder response =
-        ExportModelResponse.newBuilder()
-            .setCoefficients(ModelMessages.exportCoefficients(model))
-            .setModelVersion(model.getVersion())
-            .setNextBatch(saved.getNextBatch())
-            .setNextOffset(saved.getNextOffset())
-            .setJobEpoch(saved.getJobEpoch())
-            .setIsFrozen(saved.getIsFrozen());
-    if (request.getIncludesOptimizerState()) {
-      response.addAllOptimizerState(ModelMessages.exportState(model));
-    }
-    Job job = jobs.getLearner(saved.getJobEpoch()).getJob();
-    replica.submitCommand(
-        Command.newBuilder().setSaveExport(saved),
-        outcome -> {
-          if (outcome instanceof Outcome.Failed failed) {
-            responder.fail(failed.status());
-          } else if (request.getIncludesJob()) {
-            replica.formatJobFile(
-                job, text -> responder.respond(response.setJobFile(text).build()));
-          } else {
-            responder.respond(response.build());
-          }
-        });
-  }
-
-  private List<Feature> getFeatures(long jobEpoch) {
-    return jobs.getLearner(jobEpoch).getJob().features();
   }
 
   private static Optional<Status> findClockError(

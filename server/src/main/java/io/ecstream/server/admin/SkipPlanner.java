@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  *       survivor, with the coefficients from before the loss and an unused version number.
  * </ul>
  *
+ * <p>A micro-batch whose hashed weights are lost counts as a lost one with labels. Unless a later
+ * model survives, they restart from zero.
+ *
  * <p>In the last two cases, the entries up to the resumption have no exact model. One that has
  * input but no surviving results is <i>dependent</i>, and must be given up too.
  */
@@ -46,13 +49,20 @@ final class SkipPlanner {
     long batch = order.getCheckpoint().getNextBatch();
     while (batch < survey.getEndBatch()) {
       OrderedBatch entry = order.getBatch(batch);
-      boolean losesUpdate = survey.isLost(entry) && entry.getLabelledCount() > 0;
+      boolean losesTable = survey.lacksTable(entry);
+      if (losesTable) {
+        getMark(entry).setResetsHashedWeights(true);
+      }
+      boolean losesUpdate = losesTable || (survey.isLost(entry) && entry.getLabelledCount() > 0);
       if (losesUpdate && batch < survey.getFixedEndBatch()) {
         batch = markUntilResumption(batch);
         continue;
       }
       if (survey.isLost(entry)) {
         markEntry(entry);
+      }
+      if (losesTable) {
+        addVersionIncrement(entry, 1);
       }
       if (losesUpdate) {
         recordChangedModel(entry.getFirstOffset());

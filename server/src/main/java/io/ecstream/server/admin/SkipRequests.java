@@ -13,9 +13,11 @@ import io.ecstream.server.holder.SurveyedNodes;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.Outcome;
 import io.ecstream.server.metadata.SkipTable;
+import io.ecstream.server.metadata.TableRules;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.runtime.Responder;
+import io.ecstream.server.tables.TableCommands;
 import io.ecstream.server.wire.Command;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.SkipInput;
@@ -58,6 +60,7 @@ public final class SkipRequests {
   private final Environment environment;
   private final MetadataReplica replica;
   private final InputLossDetector lossDetector;
+  private final TableCommands tableCommands;
   private final Interval requestInterval = Interval.ofNanos(SURVEY_RETRY_INTERVAL_NANOS);
   private @Nullable Attempt attempt;
 
@@ -67,7 +70,11 @@ public final class SkipRequests {
   private long observedNanos;
 
   public SkipRequests(
-      Environment environment, MetadataReplica replica, InputLossDetector lossDetector) {
+      Environment environment,
+      MetadataReplica replica,
+      InputLossDetector lossDetector,
+      TableCommands tableCommands) {
+    this.tableCommands = tableCommands;
     this.environment = environment;
     this.replica = replica;
     this.lossDetector = lossDetector;
@@ -200,7 +207,10 @@ public final class SkipRequests {
   }
 
   private void submitStep(SkipInput.Builder step, Consumer<Outcome> completion) {
-    replica.submitCommand(Command.newBuilder().setSkipInput(step), completion);
+    tableCommands.submitCommand(
+        TableRules.streamModels(step.getPlan()).toList(),
+        Command.newBuilder().setSkipInput(step),
+        completion);
   }
 
   private static Status createRefusal(String reason) {

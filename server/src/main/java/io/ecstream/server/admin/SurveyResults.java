@@ -8,6 +8,7 @@ import io.ecstream.protocol.v1.OffsetRange;
 import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.metadata.SinkPairTable;
+import io.ecstream.server.metadata.TableRules;
 import io.ecstream.server.wire.BatchRange;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.SavedModel;
@@ -74,7 +75,14 @@ final class SurveyResults {
     if (!entry.hasRecord() || entry.getSkip().getDropsResults()) {
       return false;
     }
-    return entry.hasSkip() ? !hasResults(entry) : !inputBatches.contains(entry.getBatch());
+    return entry.hasSkip()
+        ? !hasResults(entry)
+        : !inputBatches.contains(entry.getBatch()) || lacksTable(entry);
+  }
+
+  /** Returns whether the hashed weights that score {@code entry} are lost. */
+  boolean lacksTable(OrderedBatch entry) {
+    return TableRules.lacksTable(state, entry);
   }
 
   /** Returns whether a node has the results of {@code entry}, or no subscription needs them. */
@@ -137,7 +145,9 @@ final class SurveyResults {
   }
 
   private void addVisibleModel(long batch, ByteString model) {
-    modelsByBatch.put(batch, model);
+    if (!state.getTables().isLost(model)) {
+      modelsByBatch.put(batch, model);
+    }
     fixedEndBatch = Math.max(fixedEndBatch, batch);
   }
 }

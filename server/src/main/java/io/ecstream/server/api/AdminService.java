@@ -7,6 +7,8 @@ import io.ecstream.protocol.v1.BackupResults;
 import io.ecstream.protocol.v1.BackupResultsRequest;
 import io.ecstream.protocol.v1.BackupState;
 import io.ecstream.protocol.v1.BackupStateRequest;
+import io.ecstream.protocol.v1.BackupTable;
+import io.ecstream.protocol.v1.BackupTableRequest;
 import io.ecstream.protocol.v1.ChangeMembersRequest;
 import io.ecstream.protocol.v1.ChangeResponse;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
@@ -42,8 +44,10 @@ import io.ecstream.server.admin.SkipRequests;
 import io.ecstream.server.admin.UpgradeRequests;
 import io.ecstream.server.backup.BackupRequests;
 import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.Responder;
 import io.ecstream.server.sink.SinkRequests;
 import io.ecstream.server.sink.SinkRole;
+import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 
 /** The gRPC service through which a sink serves administrators. */
@@ -109,7 +113,34 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
   public void exportModel(
       ExportModelRequest request, StreamObserver<ExportModelResponse> observer) {
     GrpcResponder.forwardCall(
-        environment, observer, responder -> history.exportModel(request, responder));
+        environment,
+        observer,
+        responder -> history.exportModel(request, respondOnWorker(responder)));
+  }
+
+  /** Serializing millions of hashed weights would pause the role thread. */
+  private <T> Responder<T> respondOnWorker(Responder<T> target) {
+    return new Responder<>() {
+      @Override
+      public void respond(T response) {
+        environment.compute(
+            () -> {
+              target.respond(response);
+              return true;
+            },
+            _ -> {});
+      }
+
+      @Override
+      public void fail(Status status) {
+        target.fail(status);
+      }
+
+      @Override
+      public boolean isCancelled() {
+        return target.isCancelled();
+      }
+    };
   }
 
   @Override
@@ -181,7 +212,14 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
 
   @Override
   public void readBackupState(BackupStateRequest request, StreamObserver<BackupState> observer) {
-    GrpcResponder.forwardCall(environment, observer, backups::readState);
+    GrpcResponder.forwardCall(
+        environment, observer, responder -> backups.readState(request, responder));
+  }
+
+  @Override
+  public void readBackupTable(BackupTableRequest request, StreamObserver<BackupTable> observer) {
+    GrpcResponder.forwardCall(
+        environment, observer, responder -> backups.readTable(request, responder));
   }
 
   @Override

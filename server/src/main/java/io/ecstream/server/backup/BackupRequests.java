@@ -1,48 +1,105 @@
 package io.ecstream.server.backup;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.ecstream.protocol.v1.BackupLeaseRequest;
 import io.ecstream.protocol.v1.BackupLeaseResponse;
 import io.ecstream.protocol.v1.BackupResults;
 import io.ecstream.protocol.v1.BackupResultsRequest;
 import io.ecstream.protocol.v1.BackupState;
+import io.ecstream.protocol.v1.BackupStateRequest;
+import io.ecstream.protocol.v1.BackupTable;
+import io.ecstream.protocol.v1.BackupTableRequest;
 import io.ecstream.server.membership.ClusterView;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.results.ResultStore;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Responder;
+import io.ecstream.server.tables.SinkTables;
+import io.ecstream.server.tables.TableHolder;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.HistoryPosition;
 import io.ecstream.server.wire.SinkPairState;
 import io.grpc.Status;
+import java.util.Optional;
 
 /**
  * The calls of an online backup, whose order backups.proto describes. A sink keeps nothing between
  * two calls, so each can go to another sink. Every method runs on the role thread.
  */
 public final class BackupRequests {
+  private static final int MAX_TABLE_PART_BYTES = 1 << 20;
+
   private final String sinkId;
   private final MetadataReplica replica;
   private final ResultStore store;
+  private final TableHolder tables;
   private final LeaseRequests leases;
   private final StateRequests states;
 
   public BackupRequests(
-      Environment environment, MetadataReplica replica, ClusterView view, ResultStore store) {
+      Environment environment,
+      MetadataReplica replica,
+      ClusterView view,
+      ResultStore store,
+      SinkTables tables) {
+    this.tables = tables.holder();
     sinkId = environment.getNodeId();
     this.replica = replica;
     this.store = store;
     leases = new LeaseRequests(replica);
-    states = new StateRequests(environment, replica, view);
+    states = new StateRequests(environment, replica, view, tables);
   }
 
   public void updateLease(BackupLeaseRequest request, Responder<BackupLeaseResponse> responder) {
     leases.updateLease(request, responder);
   }
 
-  public void readState(Responder<BackupState> responder) {
-    states.readState(responder);
+  public void readState(BackupStateRequest request, Responder<BackupState> responder) {
+    states.readState(request, responder);
+  }
+
+  public void readTable(BackupTableRequest request, Responder<BackupTable> responder) {
+    replica.readCurrentState(
+        responder::fail,
+        state -> {
+          if (state.getTables().findTable(request.getTableId()) == null) {
+            responder.fail(
+                Status.OUT_OF_RANGE.withDescription(
+                    "hashed weights of the backup are released, because it was suspended or fell behind the subscribers; repeat the backup"));
+          } else {
+            tables.readSnapshot(
+                request.getTableId(), snapshot -> answerTableRead(request, snapshot, responder));
+          }
+        });
+  }
+
+  private static void answerTableRead(
+      BackupTableRequest request, Optional<ByteString> snapshot, Responder<BackupTable> responder) {
+    if (snapshot.isEmpty()) {
+      responder.fail(
+          Status.UNAVAILABLE.withDescription("no node that has these hashed weights answers"));
+      return;
+    }
+    int totalBytes = snapshot.get().size();
+    long offset = Integer.toUnsignedLong(request.getOffset());
+    if (offset >= totalBytes) {
+      responder.fail(
+          Status.INVALID_ARGUMENT.withDescription(
+              "offset is %d, but the table has %d bytes".formatted(offset, totalBytes)));
+      return;
+    }
+    responder.respond(
+        BackupTable.newBuilder()
+            .setTableId(request.getTableId())
+            .setTotalBytes(totalBytes)
+            .setContent(
+                snapshot
+                    .get()
+                    .substring(
+                        (int) offset, (int) Math.min(totalBytes, offset + MAX_TABLE_PART_BYTES)))
+            .build());
   }
 
   public void readResults(BackupResultsRequest request, Responder<BackupResults> responder) {

@@ -1,8 +1,10 @@
 package io.ecstream.server.backup;
 
+import com.google.protobuf.ByteString;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.protocol.v1.BackupState;
+import io.ecstream.protocol.v1.BackupStateRequest;
 import io.ecstream.protocol.v1.Member;
 import io.ecstream.protocol.v1.SinkPair;
 import io.ecstream.server.admin.CallGate;
@@ -10,19 +12,27 @@ import io.ecstream.server.membership.ClusterView;
 import io.ecstream.server.metadata.BackupLeases;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.MetadataState;
+import io.ecstream.server.metadata.Outcome;
 import io.ecstream.server.metadata.RestorePoint;
 import io.ecstream.server.metadata.SinkPairTable;
+import io.ecstream.server.metadata.TableRegistry;
+import io.ecstream.server.metadata.TableRules;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Responder;
 import io.ecstream.server.scoring.ModelCodec;
+import io.ecstream.server.tables.SinkTables;
 import io.ecstream.server.wire.Checkpoint;
+import io.ecstream.server.wire.Command;
 import io.ecstream.server.wire.HistoryPosition;
 import io.ecstream.server.wire.MetadataSnapshot;
+import io.ecstream.server.wire.RetainBackupTables;
 import io.ecstream.server.wire.SinkPairState;
 import io.grpc.Status;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * Answers a call with the metadata after one entry of the log, and the model after exactly the
@@ -35,22 +45,26 @@ final class StateRequests {
       MetadataSnapshot snapshot,
       HistoryPosition position,
       long endBatch,
+      long leaseToken,
       Responder<BackupState> responder) {}
 
   private final Environment environment;
   private final MetadataReplica replica;
   private final ClusterView view;
+  private final SinkTables tables;
 
   /** By ascending {@code endBatch}. */
   private final Deque<WaitingCall> waitingCalls = new ArrayDeque<>();
 
-  StateRequests(Environment environment, MetadataReplica replica, ClusterView view) {
+  StateRequests(
+      Environment environment, MetadataReplica replica, ClusterView view, SinkTables tables) {
+    this.tables = tables;
     this.environment = environment;
     this.replica = replica;
     this.view = view;
   }
 
-  void readState(Responder<BackupState> responder) {
+  void readState(BackupStateRequest request, Responder<BackupState> responder) {
     CallGate.runUnlessCancelled(
         replica,
         responder,
@@ -60,6 +74,7 @@ final class StateRequests {
                   state.toSnapshot(),
                   BackupPositions.createPosition(state),
                   state.getOrder().getNextBatch(),
+                  request.getToken(),
                   responder));
           if (waitingCalls.size() > BackupLeases.MAX_LEASE_COUNT) {
             failFirstCall(Status.UNAVAILABLE.withDescription("too many backups wait for scoring"));
@@ -81,7 +96,7 @@ final class StateRequests {
             Status.UNAVAILABLE.withDescription("another sink has scored the backup's entry"));
       } else if (latest.getNextBatch() == call.endBatch()) {
         waitingCalls.removeFirst();
-        replica.readCurrentState(call.responder()::fail, state -> answerCall(call, latest, state));
+        retainTables(call, tables.checkpoints().omitUnavailableVersions(latest));
       } else {
         return;
       }
@@ -98,6 +113,33 @@ final class StateRequests {
     waitingCalls.removeFirst().responder().fail(status);
   }
 
+  /** Has the backup's lease retain its tables, if there are any, and then answers the call. */
+  private void retainTables(WaitingCall call, Checkpoint checkpoint) {
+    MetadataState state = replica.getState();
+    List<ByteString> models =
+        TableRules.streamModels(checkpoint, state.getOrder().getCheckpoint()).toList();
+    Set<Long> ids = TableRegistry.listTableIds(models.stream());
+    if (ids.isEmpty() && state.getTables().listTables().isEmpty()) {
+      replica.readCurrentState(
+          call.responder()::fail, current -> answerCall(call, checkpoint, current));
+      return;
+    }
+    RetainBackupTables.Builder command =
+        RetainBackupTables.newBuilder().setToken(call.leaseToken()).addAllTableIds(ids);
+    tables
+        .commands()
+        .submitCommand(
+            models,
+            Command.newBuilder().setRetainBackupTables(command),
+            outcome -> {
+              if (outcome instanceof Outcome.Failed failed) {
+                call.responder().fail(failed.status());
+              } else {
+                answerCall(call, checkpoint, replica.getState());
+              }
+            });
+  }
+
   /** {@code current} was read after {@code checkpoint} was computed. */
   private void answerCall(WaitingCall call, Checkpoint checkpoint, MetadataState current) {
     Status status = BackupPositions.checkPosition(current, call.position());
@@ -110,7 +152,10 @@ final class StateRequests {
             call.snapshot(),
             checkpoint,
             current.getOrder().getCheckpoint(),
-            current.getModelHistory().listModels());
+            current.getModelHistory().listModels().stream()
+                .filter(saved -> !current.getTables().isLost(saved.getState().getModel()))
+                .toList());
+    Set<Long> retainedIds = current.getBackupLeases().listTableIds(call.leaseToken());
     long segmentToken = environment.getRandom().nextLong() | 1;
     long timeMillis = environment.getUnixTimeMillis();
     long modelVersion =
@@ -122,7 +167,16 @@ final class StateRequests {
                 .setPosition(call.position().toByteString())
                 .setModelVersion(modelVersion)
                 .build(),
-        call.responder()::respond);
+        state -> {
+          if (retainedIds.containsAll(state.getTableIdsList())) {
+            call.responder().respond(state);
+          } else {
+            call.responder()
+                .fail(
+                    Status.UNAVAILABLE.withDescription(
+                        "the model history changed during the call"));
+          }
+        });
   }
 
   private static BackupState.Builder describeState(MetadataState state, ClusterConfig config) {
@@ -134,6 +188,7 @@ final class StateRequests {
             .setFirstOffset(firstOffset)
             .setEndOffset(endOffset)
             .setJobFingerprint(state.getDefinition().getJobFingerprint());
+    state.getTables().listTables().forEach(table -> description.addTableIds(table.getId()));
     for (Member member : state.getMembers().getMembership().getMembersList()) {
       description.addMemberIds(member.getId());
     }

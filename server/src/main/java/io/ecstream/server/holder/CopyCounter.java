@@ -82,6 +82,15 @@ final class CopyCounter {
     }
     Map<String, CopyReport> current = reports.findCurrentReports(nowNanos);
     eventCount = countResultEvents(current) + countPayloadEvents(state.getOrder(), current);
+    // A requested table is about to get its copies, and nothing depends on it yet.
+    if (state.getTables().listTables().stream()
+        .filter(table -> table.getRequesterIdsCount() == 0)
+        .anyMatch(
+            table ->
+                !state.getTables().isSafe(table, current::containsKey)
+                    && !state.getTables().isLost(table))) {
+      eventCount = Math.max(1, eventCount);
+    }
     updateNanos = nowNanos;
   }
 

@@ -4,6 +4,7 @@ import static io.ecstream.server.runtime.Timeouts.INPUT_LOSS_TIMEOUT_NANOS;
 
 import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.metadata.MetadataReplica;
+import io.ecstream.server.metadata.TableRules;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.wire.CopyReport;
 import io.ecstream.server.wire.OrderedBatch;
@@ -31,6 +32,9 @@ import org.slf4j.LoggerFactory;
  *   <li>Every holder of its record reports that it has no copy.
  *   <li>No other node reports that it has one.
  * </ul>
+ *
+ * <p>No node reports a copy of a micro-batch whose hashed weights are lost, since it cannot be
+ * scored either.
  *
  * <p>So a silent node never starts a loss. It ends none either: a loss ends only when a node
  * reports a copy, when the pair passes the micro-batch, or at a skip.
@@ -99,7 +103,12 @@ public final class InputLossDetector {
       startNanosByBatch.put(entry.getBatch(), startNanos);
       if (nowNanos - startNanos >= INPUT_LOSS_TIMEOUT_NANOS
           && (loss == null || entry.getBatch() < loss.entry().getBatch())) {
-        loss = new InputLoss(entry, findRunEndOffset(entry), pair.getNumber());
+        loss =
+            new InputLoss(
+                entry,
+                findRunEndOffset(entry),
+                pair.getNumber(),
+                TableRules.lacksTable(replica.getState(), entry));
         LOGGER.error("Output has stopped, and new events are refused: {}", loss.describeLoss());
       }
     }
@@ -111,7 +120,9 @@ public final class InputLossDetector {
       if (entry != null) {
         report.putHasInput(
             entry.getBatch(),
-            !entry.hasSkip() && holder.getStore().canSupplyRecord(entry.getRecord()));
+            !entry.hasSkip()
+                && holder.getStore().canSupplyRecord(entry.getRecord())
+                && !TableRules.lacksTable(replica.getState(), entry));
       }
     }
   }

@@ -13,6 +13,7 @@ import io.ecstream.server.runtime.NodeLiveness;
 import io.ecstream.server.runtime.NodeRemovedException;
 import io.ecstream.server.runtime.PeerMonitor;
 import io.ecstream.server.storage.NodeStorage;
+import io.ecstream.server.tables.TableHolder;
 import io.ecstream.server.wire.NodeMessage;
 import io.micrometer.core.instrument.Gauge;
 import java.util.List;
@@ -39,6 +40,7 @@ public final class NodeServices {
   private final CopyReports copyReports;
   private final CopyCounter copyCounter;
   private final InputLossDetector lossDetector;
+  private final TableHolder tableHolder;
   private DispatchStages stages;
 
   public NodeServices(Environment nodeEnvironment, ClusterConfig config, NodeStorage storage) {
@@ -61,6 +63,7 @@ public final class NodeServices {
     reporter =
         new MemberReporter(
             environment, replica, view, liveness, copyCounter::areResultsSafeWithoutLeavingSources);
+    tableHolder = new TableHolder(environment, replica, storage.tableLog(), this::isUsableHolder);
     view.addListener(this::replaceConfig);
     replaceConfig(config);
     Gauge.builder(
@@ -77,6 +80,10 @@ public final class NodeServices {
   /** Returns the environment through which the role must send its messages. */
   public Environment getEnvironment() {
     return environment;
+  }
+
+  public TableHolder getTableHolder() {
+    return tableHolder;
   }
 
   public CopyReports getCopyReports() {
@@ -134,6 +141,8 @@ public final class NodeServices {
       case REMOVAL_NOTICE -> throw new NodeRemovedException(environment.getNodeId());
       case STORE_RECORD -> holder.handleStoreRecord(senderId, message.getStoreRecord());
       case FETCH_RECORD -> holder.handleFetchRecord(senderId, message.getFetchRecord().getId());
+      case FETCH_TABLE -> tableHolder.handleFetch(senderId, message.getFetchTable());
+      case TABLE_PART -> tableHolder.handlePart(senderId, message.getTablePart());
       case SURVEY_REQUEST -> surveyResponder.handleRequest(senderId, message.getSurveyRequest());
       case PING -> environment.getNetwork().send(senderId, PeerMonitor.PONG);
       default -> stages.handleMessage(senderId, message);
@@ -159,6 +168,7 @@ public final class NodeServices {
       replacer.poll(nowNanos);
     }
     stages.poll(nowNanos);
+    tableHolder.poll(nowNanos);
     replica.poll(nowNanos);
     holder.poll(nowNanos);
     if (copyReports.poll(nowNanos)) {
@@ -173,6 +183,12 @@ public final class NodeServices {
 
   private DispatchStages createStages(ClusterConfig config) {
     return new DispatchStages(nodeEnvironment, config, replica, holder.getStore(), sinkReports);
+  }
+
+  private boolean isUsableHolder(String nodeId) {
+    long nowNanos = environment.getNanoTime();
+    return liveness.getState(nodeId, nowNanos) == NodeLiveness.State.UP
+        && copyReports.isUsableHolder(nodeId, nowNanos);
   }
 
   private void replaceConfig(ClusterConfig config) {

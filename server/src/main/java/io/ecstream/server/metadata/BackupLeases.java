@@ -9,7 +9,10 @@ import io.ecstream.server.wire.UpdateBackupLease;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * The leases by which running backups retain results that the subscriptions have consumed. The log
@@ -59,6 +62,29 @@ public final class BackupLeases {
     }
     publishLeasedOffset();
     return new Outcome.Answered(BackupLeaseResponse.getDefaultInstance());
+  }
+
+  /** Returns the tables that the lease with {@code token} retains; none if it has ended. */
+  public Set<Long> listTableIds(long token) {
+    return leases.stream()
+        .filter(lease -> lease.getToken() == token)
+        .flatMap(lease -> lease.getTableIdsList().stream())
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  Outcome retainTables(long token, Set<Long> addedIds) {
+    if (leases.stream().noneMatch(lease -> lease.getToken() == token)) {
+      return LimitSets.createRefusal(
+          "the backup's lease has ended, because it was suspended or fell behind the subscribers; repeat the backup");
+    }
+    Set<Long> ids = listTableIds(token);
+    ids.addAll(addedIds);
+    leases.replaceAll(
+        lease ->
+            lease.getToken() == token
+                ? lease.toBuilder().clearTableIds().addAllTableIds(ids).build()
+                : lease);
+    return Outcome.APPLIED;
   }
 
   Outcome expireLease(ExpireBackupLease command) {

@@ -150,7 +150,8 @@ public final class BatchOrder {
     return importBytes;
   }
 
-  long getChargedBytes() {
+  /** Returns the charge of the retained payload. */
+  public long getChargedBytes() {
     return chargedBytes;
   }
 

@@ -25,6 +25,7 @@ final class LimitSets {
   private static final int MAX_RECENT_TOKENS = 4096;
   private static final long MAX_JOB_BYTES = 8 << 20;
   private static final long MAX_HISTORY_BYTES = 2 << 20;
+  static final long MAX_HISTORY_TABLE_BYTES = 256 << 20;
   static final int MAX_ROW_RANGES = 250_000;
   private static final int MAX_RESULT_SPANS = 1 << 17;
   private static final long MIN_RESULT_SPAN_BYTES = 64 << 10;
@@ -71,6 +72,7 @@ final class LimitSets {
         .setMaxRecentTokens(MAX_RECENT_TOKENS)
         .setMaxJobBytes(MAX_JOB_BYTES)
         .setMaxHistoryBytes(MAX_HISTORY_BYTES)
+        .setMaxHistoryTableBytes(MAX_HISTORY_TABLE_BYTES)
         .addHistoryTiers(createTier(Duration.ofSeconds(10), Duration.ofHours(1)))
         .addHistoryTiers(createTier(Duration.ofMinutes(10), Duration.ofDays(7)))
         .setResultSpanBytes(Math.max(MIN_RESULT_SPAN_BYTES, maxBacklogBytes / MAX_RESULT_SPANS))

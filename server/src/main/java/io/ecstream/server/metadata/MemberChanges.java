@@ -185,6 +185,7 @@ final class MemberChanges {
                 .addRemovedIds(nodeId)
                 .removeCopyEndOffsets(nodeId));
     state.getSessions().closeSession(nodeId);
+    state.getTables().recordRemoval(nodeId);
   }
 
   /** Changes all of {@code nodeIds} in one epoch. */

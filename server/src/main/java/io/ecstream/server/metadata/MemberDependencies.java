@@ -18,6 +18,7 @@ public final class MemberDependencies {
     SinkPairState pair = state.getSinkPairs().findPairOf(nodeId);
     return (pair == null ? findResultCopies(state, nodeId) : findRetainedResults(state, pair))
         .or(() -> findRetainedPayload(state.getOrder(), nodeIds))
+        .or(() -> findTableCopies(state.getTables(), nodeIds))
         .or(() -> findWitnessList(state.getMembers(), nodeIds));
   }
 
@@ -81,6 +82,13 @@ public final class MemberDependencies {
       }
     }
     return Optional.empty();
+  }
+
+  private static Optional<String> findTableCopies(TableRegistry tables, List<String> nodeIds) {
+    return tables.dependsOn(nodeIds)
+        ? Optional.of(
+            "it holds hashed weights that the other members lack in two zones; start the sources and sinks that are down, with an empty data_directory if theirs is lost")
+        : Optional.empty();
   }
 
   private static Optional<String> findWitnessList(MemberTable members, List<String> nodeIds) {

@@ -59,6 +59,7 @@ public final class MetadataState {
   private final SkipTable skips;
   private final VersionTable versions;
   private final BackupLeases backupLeases;
+  private final TableRegistry tables;
 
   /** Its format_version is that of the first session; see {@link #getDefinition}. */
   private ClusterDefinition definition;
@@ -80,7 +81,8 @@ public final class MetadataState {
     sinkPairs = new SinkPairTable(snapshot);
     members = new MemberTable(snapshot);
     jobs = new JobTable(snapshot);
-    changes = new ModelChanges(snapshot, order, jobs);
+    tables = new TableRegistry(snapshot, members);
+    changes = new ModelChanges(snapshot, order, jobs, tables);
     modelHistory = new ModelHistory(snapshot, jobs);
     lineage = new Lineage(snapshot);
     skips = new SkipTable(snapshot);
@@ -117,6 +119,7 @@ public final class MetadataState {
     skips.writeSnapshot(snapshot);
     versions.writeSnapshot(snapshot);
     backupLeases.writeSnapshot(snapshot);
+    tables.writeSnapshot(snapshot);
     return snapshot.build();
   }
 
@@ -221,6 +224,10 @@ public final class MetadataState {
 
   public BackupLeases getBackupLeases() {
     return backupLeases;
+  }
+
+  public TableRegistry getTables() {
+    return tables;
   }
 
   public SkipTable getSkips() {
@@ -355,6 +362,8 @@ public final class MetadataState {
       sinkPairs.initializePairs(request.getDefinition().getSinkIdsList(), order.getNextOffset());
       new MemberChanges(this).recordStart(nodeId, request.getMembersList());
       skips.cancelSurvey();
+      tables.recordStart(nodeId);
+      TableRules.releaseTables(this);
       sessions.openSession(nodeId, request.getToken(), request.getMaxResultIndexBytes());
     }
   }
@@ -368,6 +377,9 @@ public final class MetadataState {
     for (Command command : list.getCommandsList()) {
       outcomes.add(
           applyCommand(nodeId, LaterFields.omitFields(command, getClusterVersion()), limits));
+    }
+    if (!list.getCommandsList().stream().allMatch(Command::hasCommitRecord)) {
+      TableRules.releaseTables(this);
     }
     producerCharges.releaseCharges(
         order.getCheckpoint().getNextOffset(), subscriptions.getRetainedOffset());
@@ -396,8 +408,7 @@ public final class MetadataState {
           changes.changeModel(
               ModelChanges.convertImport(command.getImportModel()), getBacklogBytes(), limits);
       case CHANGE_MODEL -> changes.changeModel(command.getChangeModel(), getBacklogBytes(), limits);
-      case SAVE_EXPORT ->
-          modelHistory.saveExport(command.getSaveExport(), order.getCheckpoint(), limits);
+      case SAVE_EXPORT -> TableRules.saveExport(this, command.getSaveExport(), limits);
       case REPORT_SINK_PROGRESS ->
           recordSinkProgress(nodeId, command.getReportSinkProgress(), limits);
       case ADD_HOLDER ->
@@ -406,12 +417,14 @@ public final class MetadataState {
               : order.addHolder(nodeId, command.getAddHolder());
       case CHANGE_MEMBERS -> new MemberChanges(this).changeMembers(command.getChangeMembers());
       case MEMBER_REPORT -> new MemberChanges(this).applyReport(nodeId, command.getMemberReport());
-      case SKIP_INPUT ->
-          skips.applyStep(command.getSkipInput(), order, subscriptions.getRetainedOffset());
+      case SKIP_INPUT -> TableRules.applySkipStep(this, command.getSkipInput());
       case OPEN_VERSION_CHECK -> versions.openCheck(command.getOpenVersionCheck());
       case FINALIZE_VERSION -> versions.finalizeVersion(command.getFinalizeVersion().getVersion());
       case UPDATE_BACKUP_LEASE -> backupLeases.updateLease(command.getUpdateBackupLease());
       case EXPIRE_BACKUP_LEASE -> backupLeases.expireLease(command.getExpireBackupLease());
+      case REPORT_TABLES -> tables.applyReport(nodeId, command.getReportTables());
+      case RETAIN_BACKUP_TABLES ->
+          TableRules.retainBackupTables(this, command.getRetainBackupTables());
       case READ_BARRIER -> Outcome.APPLIED;
       case KIND_NOT_SET ->
           throw new FatalNodeException(
@@ -440,7 +453,8 @@ public final class MetadataState {
     }
     sessions.recordSyncedOffset(sinkId, report);
     backupLeases.endOversizedLeases();
-    if (areResultsSafe(report.getCheckpoint().getNextOffset(), selectCopyRule(limits))) {
+    if (areResultsSafe(report.getCheckpoint().getNextOffset(), selectCopyRule(limits))
+        && TableRules.areTablesSafe(this, report.getCheckpoint())) {
       modelHistory.recordCheckpoint(order.getCheckpoint(), report.getCheckpoint(), limits);
       order.advanceCheckpoint(report.getCheckpoint());
       subscriptions.expireLaggingSubscriptions(order.getCheckpoint().getNextOffset());

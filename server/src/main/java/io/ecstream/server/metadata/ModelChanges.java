@@ -31,11 +31,13 @@ final class ModelChanges {
 
   private final BatchOrder order;
   private final JobTable jobs;
+  private final TableRegistry tables;
   private final List<ChangeReceipt> receipts;
   private final RefusedChanges refusals;
   private final PermanentTokens permanentTokens;
 
-  ModelChanges(MetadataSnapshot snapshot, BatchOrder order, JobTable jobs) {
+  ModelChanges(MetadataSnapshot snapshot, BatchOrder order, JobTable jobs, TableRegistry tables) {
+    this.tables = tables;
     this.order = order;
     this.jobs = jobs;
     receipts = new ArrayList<>(snapshot.getChangeReceiptsList());
@@ -96,6 +98,9 @@ final class ModelChanges {
     if (!command.getIsInvalid() && command.getValidatedJobEpoch() != jobs.getLatestEpoch()) {
       return STALE_VALIDATION;
     }
+    if (!tables.isSafe(command.getChange().getRestoredModel())) {
+      return TableRegistry.UNSAFE_TABLE;
+    }
     if (command.getLacksClientMinBatch() && !permanentTokens.tryRecordToken(token, limits)) {
       if (!command.getIsInvalid() && !command.hasJob()) {
         // A job update has no min_batch, but applies at most once by its expected_job_epoch.
@@ -118,6 +123,7 @@ final class ModelChanges {
     }
     boolean wasFrozen = order.isFrozen();
     OrderedBatch batch = order.appendBatch(command.getChange().toBuilder());
+    tables.retainUntil(batch.getRestoredModel(), batch.getBatch() + 1);
     ChangeResponse response =
         ChangeResponse.newBuilder()
             .setBatch(batch.getBatch())

@@ -9,15 +9,20 @@ import io.ecstream.server.wire.SavedModel;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
  * The saved model versions. Periodic versions, exports and the versions around changes each have
- * {@code max_history_bytes}, so that frequent exports evict no version of another kind.
+ * {@code max_history_bytes}, and {@code max_history_table_bytes} for their hashed weights, so that
+ * frequent exports evict no version of another kind.
  */
 public final class ModelHistory {
   /** Also bounds the number of versions. */
   private static final int MIN_CHARGE_BYTES = 1 << 10;
+
+  /** Bounds the number of tables, each of which may occupy a file of its own. */
+  private static final int MIN_TABLE_CHARGE_BYTES = 2 << 20;
 
   private final JobTable jobs;
 
@@ -133,6 +138,23 @@ public final class ModelHistory {
     while (chargedBytes > limits.getMaxHistoryBytes()) {
       chargedBytes -= getCharge(models.removeFirst());
     }
+    while (sumTableCharges(models) > limits.getMaxHistoryTableBytes()) {
+      models.removeFirst();
+    }
+  }
+
+  /** Returns whether the history has room for the tables of {@code models}, as one kind. */
+  public static boolean hasRoomForTables(List<SavedModel> models) {
+    return sumTableCharges(models) <= LimitSets.MAX_HISTORY_TABLE_BYTES;
+  }
+
+  private static long sumTableCharges(List<SavedModel> models) {
+    return models.stream()
+        .map(model -> TableRegistry.findReference(model.getState().getModel()))
+        .filter(Objects::nonNull)
+        .distinct()
+        .mapToLong(table -> Math.max(MIN_TABLE_CHARGE_BYTES, table.estimateSnapshotBytes()))
+        .sum();
   }
 
   private static long getCharge(SavedModel model) {

@@ -67,6 +67,7 @@ public record RestorePoint(
         .recordCheckpoint(clusterCheckpoint, reported, LimitSets.createCurrent(Long.MAX_VALUE));
     order.advanceCheckpoint(reported);
     state.getBackupLeases().endLeases(_ -> true);
+    state.getTables().restoreTables(TableRules.listModelTables(state));
     state
         .getProducerCharges()
         .releaseCharges(order.getNextOffset(), state.getSubscriptions().getRetainedOffset());

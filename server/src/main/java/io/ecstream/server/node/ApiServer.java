@@ -1,6 +1,8 @@
 package io.ecstream.server.node;
 
 import io.ecstream.config.HostPort;
+import io.ecstream.core.model.HashSettings;
+import io.ecstream.server.api.AdminService;
 import io.ecstream.server.api.ApiLimits;
 import io.ecstream.server.api.ApiTrafficMetrics;
 import io.ecstream.server.api.CallLimiter;
@@ -38,8 +40,9 @@ import org.jspecify.annotations.Nullable;
 /** The public gRPC server of a source or sink. Services run on its I/O threads. */
 final class ApiServer {
   private static final int MAX_INBOUND_MESSAGE_BYTES = 8 << 20;
-  private static final int PARTIAL_MESSAGE_BUDGET_BYTES =
-      Math.max(MAX_INBOUND_MESSAGE_BYTES, ApiLimits.BUDGET_BYTES);
+
+  /** What an import of the largest table adds: a weight and a sum of squares for each entry. */
+  private static final int MAX_IMPORTED_TABLE_BYTES = (2 * Double.BYTES) << HashSettings.MAX_BITS;
 
   /**
    * Above the limits of {@link CallLimiter}, since a call beyond this one waits without an error.
@@ -75,7 +78,11 @@ final class ApiServer {
       List<BindableService> services) {
     HostPort hostPort = HostPort.parse(address);
     ConnectionTracker connectionTracker = new ConnectionTracker();
-    PartialMessageLimiter messageLimiter = new PartialMessageLimiter(PARTIAL_MESSAGE_BUDGET_BYTES);
+    boolean servesImports = services.stream().anyMatch(AdminService.class::isInstance);
+    int maxMessageBytes =
+        MAX_INBOUND_MESSAGE_BYTES + (servesImports ? MAX_IMPORTED_TABLE_BYTES : 0);
+    PartialMessageLimiter messageLimiter =
+        new PartialMessageLimiter(Math.max(maxMessageBytes, ApiLimits.BUDGET_BYTES));
     SubscriberLimiter subscriberLimiter = new SubscriberLimiter(ApiLimits.BUDGET_BYTES);
     ConnectionLimiter connectionLimiter = new ConnectionLimiter();
     NettyServerBuilder builder =
@@ -98,7 +105,7 @@ final class ApiServer {
             .intercept(new CallLimiter(subscriberLimiter.getMaxCallCount(), connectionLimiter))
             .intercept(new ClusterIdInterceptor(clusterId))
             .flowControlWindow(ApiLimits.FLOW_CONTROL_WINDOW_BYTES)
-            .maxInboundMessageSize(MAX_INBOUND_MESSAGE_BYTES)
+            .maxInboundMessageSize(maxMessageBytes)
             .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
             .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
             .keepAliveTimeout(KEEPALIVE_SECONDS, TimeUnit.SECONDS)

@@ -13,6 +13,7 @@ import io.ecstream.server.monitoring.Dashboard;
 import io.ecstream.server.monitoring.Endpoint;
 import io.ecstream.server.processor.ProcessorRole;
 import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.sink.SinkRole;
 import io.ecstream.server.source.SourceRole;
 import io.ecstream.server.status.ObservedSink;
@@ -23,6 +24,7 @@ import io.ecstream.server.storage.DiskWatcher;
 import io.ecstream.server.storage.FileDisk;
 import io.ecstream.server.storage.NodeStorage;
 import io.ecstream.server.storage.SparseFiles;
+import io.ecstream.server.tables.TableLoader;
 import io.ecstream.server.transport.EventLoops;
 import io.grpc.BindableService;
 import java.nio.file.Path;
@@ -101,6 +103,11 @@ final class NodeAssembly {
   }
 
   private void startSink(Path configFile) {
+    try {
+      TableLoader.validateHeap(config.job());
+    } catch (IllegalArgumentException e) {
+      throw new FatalNodeException(String.valueOf(e.getMessage()));
+    }
     SinkRole sink = new SinkRole(environment, config, openStorage());
     startApi(List.of(new ResultsService(environment, sink), new AdminService(environment, sink)));
     ObservedSink observedSink = new ObservedSink(environment, config, sink);

@@ -1,12 +1,16 @@
 package io.ecstream.server.payload;
 
 import com.google.protobuf.UnsafeByteOperations;
+import io.ecstream.core.model.HashedLookup;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
 import io.ecstream.packing.ColumnSelection;
 import io.ecstream.packing.FloatMatrix;
 import io.ecstream.protocol.ByteStrings;
 import io.ecstream.protocol.v1.PackedEvents;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +19,16 @@ import org.jspecify.annotations.Nullable;
  * pieces have zeros instead. Every method also takes a job without hashed columns.
  */
 public final class HashedRows {
+  /** A micro-batch that a sink scores. */
+  public interface ScoringInput {
+    /** Returns the events of its manifest. */
+    PackedEvents events();
+
+    Learner learner();
+
+    Model model();
+  }
+
   private HashedRows() {}
 
   /** Returns the events of the manifest of {@code rows}. */
@@ -56,17 +70,23 @@ public final class HashedRows {
         standardized.sampleWeights().asReadOnlyByteBuffer());
   }
 
-  /** Returns each row's sum of hashed weights, given the events of its manifest; or null. */
-  public static double @Nullable [] sumHashedWeights(
-      PackedEvents events, Learner learner, Model model) {
-    if (!learner.hasHashedColumns()) {
-      return null;
+  /** Returns each row's sum of hashed weights for each input, or null if its job has none. */
+  public static List<double @Nullable []> sumHashedWeights(List<? extends ScoringInput> inputs) {
+    List<HashedLookup> lookups = new ArrayList<>();
+    for (ScoringInput input : inputs) {
+      if (input.learner().hasHashedColumns()) {
+        FloatMatrix columns =
+            new FloatMatrix(
+                ByteStrings.viewArray(input.events().getFeatures()),
+                input.events().getEventCount(),
+                input.learner().getHashedIndexes().length);
+        lookups.add(input.learner().prepareLookup(input.model(), columns));
+      }
     }
-    return learner.sumHashedWeights(
-        model,
-        new FloatMatrix(
-            ByteStrings.viewArray(events.getFeatures()),
-            events.getEventCount(),
-            learner.getHashedIndexes().length));
+    Iterator<double[]> hashedSums = HashedLookup.sumWeights(lookups).iterator();
+    List<double @Nullable []> sums = new ArrayList<>();
+    inputs.forEach(
+        input -> sums.add(input.learner().hasHashedColumns() ? hashedSums.next() : null));
+    return sums;
   }
 }

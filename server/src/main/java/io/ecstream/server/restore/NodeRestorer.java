@@ -9,6 +9,7 @@ import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.protocol.v1.BackupResults;
 import io.ecstream.protocol.v1.BackupState;
+import io.ecstream.protocol.v1.BackupTable;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.SinkPair;
 import io.ecstream.server.consensus.ControllerDirectory;
@@ -21,9 +22,11 @@ import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.storage.Disk;
 import io.ecstream.server.storage.FileDisk;
 import io.ecstream.server.storage.SegmentFileWriter;
+import io.ecstream.server.tables.TableParts;
 import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.SinkPairState;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -37,6 +40,7 @@ import java.util.random.RandomGenerator;
  *
  * <ol>
  *   <li>Each source and sink gets a history mark, so that it refuses any other history.
+ *   <li>Each source and sink gets the tables of hashed weights.
  *   <li>Each sink gets the results of its pair.
  *   <li>Each controller gets the metadata, without which the cluster does not start.
  * </ol>
@@ -58,7 +62,8 @@ public final class NodeRestorer {
   }
 
   /** Restores the empty data directories of {@code nodes}, which include no processor. */
-  public void restoreDirectories(List<NodeConfig> nodes, Iterator<BackupResults> results)
+  public void restoreDirectories(
+      List<NodeConfig> nodes, Iterator<BackupTable> tables, Iterator<BackupResults> results)
       throws IOException {
     try (Closer closer = Closer.create()) {
       Map<NodeConfig, Disk> disks = new LinkedHashMap<>();
@@ -71,14 +76,18 @@ public final class NodeRestorer {
                         ? ControllerDirectory.getLogDirectory(node.dataDirectory())
                         : node.dataDirectory())));
       }
-      restoreDisks(disks, results, ThreadLocalRandom.current());
+      restoreDisks(disks, tables, results, ThreadLocalRandom.current());
     }
   }
 
   /** Like {@link #restoreDirectories}, for the disks on which the nodes keep their logs. */
   public void restoreDisks(
-      Map<NodeConfig, Disk> disks, Iterator<BackupResults> results, RandomGenerator random)
+      Map<NodeConfig, Disk> disks,
+      Iterator<BackupTable> tables,
+      Iterator<BackupResults> results,
+      RandomGenerator random)
       throws IOException {
+    List<SegmentFileWriter> tableWriters = new ArrayList<>();
     ListMultimap<Integer, SegmentFileWriter> writersByPair =
         MultimapBuilder.treeKeys().arrayListValues().build();
     for (Map.Entry<NodeConfig, Disk> entry : disks.entrySet()) {
@@ -86,6 +95,7 @@ public final class NodeRestorer {
         SegmentFileWriter history = SegmentFileWriter.createForHistory(entry.getValue(), random);
         history.appendRecord(RestorePoint.createHistoryMark(state), ByteString.EMPTY);
         history.syncRecords();
+        tableWriters.add(SegmentFileWriter.createForTables(entry.getValue(), random));
       }
       SinkPairState pair = state.getSinkPairs().findPairOf(entry.getKey().id());
       if (pair != null) {
@@ -93,6 +103,7 @@ public final class NodeRestorer {
             pair.getNumber(), SegmentFileWriter.createForResults(entry.getValue(), random));
       }
     }
+    writeTables(tables, tableWriters);
     if (!writersByPair.isEmpty()) {
       writeResults(results, writersByPair);
     }
@@ -105,6 +116,25 @@ public final class NodeRestorer {
             backup.getMetadata(),
             random.nextLong());
       }
+    }
+  }
+
+  private void writeTables(Iterator<BackupTable> tables, List<SegmentFileWriter> writers)
+      throws IOException {
+    for (long id : backup.getTableIdsList()) {
+      ByteString snapshot = tables.hasNext() ? tables.next().getContent() : ByteString.EMPTY;
+      Preconditions.checkState(
+          TableParts.isSnapshotOf(id, snapshot),
+          "the backup lacks the hashed weights with id %s",
+          Long.toHexString(id));
+      for (Map.Entry<ByteString, ByteString> record : TableParts.listRecords(id, snapshot)) {
+        for (SegmentFileWriter writer : writers) {
+          writer.appendRecord(record.getKey(), record.getValue());
+        }
+      }
+    }
+    for (SegmentFileWriter writer : writers) {
+      writer.syncRecords();
     }
   }
 

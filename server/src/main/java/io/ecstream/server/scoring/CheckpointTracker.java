@@ -59,8 +59,8 @@ final class CheckpointTracker {
             .setReason(reason)
             .setChangeKind(kind)
             .build());
-    while (models.stream().mapToLong(SavedModel::getSerializedSize).sum()
-        > MAX_CHANGE_MODEL_BYTES) {
+    while (models.stream().mapToLong(SavedModel::getSerializedSize).sum() > MAX_CHANGE_MODEL_BYTES
+        || !ModelHistory.hasRoomForTables(models)) {
       models.removeFirst();
     }
     setChangeModels(models);

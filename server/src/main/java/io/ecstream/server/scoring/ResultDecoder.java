@@ -16,6 +16,7 @@ import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.PieceReply;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,8 @@ final class ResultDecoder {
       PackedEvents events,
       Learner learner,
       Model model,
-      @Nullable PieceReply[] replies) {}
+      @Nullable PieceReply[] replies)
+      implements HashedRows.ScoringInput {}
 
   private final Environment environment;
   private final ErasureCode code;
@@ -65,7 +67,7 @@ final class ResultDecoder {
     for (List<BatchTask> tasks : Lists.partition(readyTasks, BATCHES_PER_WORKER_TASK)) {
       List<Input> inputs = tasks.stream().map(this::collectInput).toList();
       environment.compute(
-          () -> inputs.stream().map(this::decodeResults).toList(),
+          () -> decodeResults(inputs),
           results -> {
             for (int index = 0; index < tasks.size(); index++) {
               tasks.get(index).finishDecoding(results.get(index));
@@ -97,7 +99,12 @@ final class ResultDecoder {
     return products;
   }
 
-  private ResultBatch decodeResults(Input input) {
+  private List<ResultBatch> decodeResults(List<Input> inputs) {
+    Iterator<double @Nullable []> hashedSums = HashedRows.sumHashedWeights(inputs).iterator();
+    return inputs.stream().map(input -> decodeResults(input, hashedSums.next())).toList();
+  }
+
+  private ResultBatch decodeResults(Input input, double @Nullable [] hashedSums) {
     Learner learner = input.learner();
     double[] coefficients = input.model().getCoefficients();
     double[] margins =
@@ -105,7 +112,7 @@ final class ResultDecoder {
             viewProducts(input),
             input.entry().getEventCount(),
             coefficients[coefficients.length - 1],
-            HashedRows.sumHashedWeights(input.events(), learner, input.model()));
+            hashedSums);
     ResultBatch results =
         ResultBatch.newBuilder()
             .setBatch(input.entry().getBatch())

@@ -16,6 +16,7 @@ import io.ecstream.server.metadata.RunBoundaries;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.PeerMonitor;
 import io.ecstream.server.runtime.StageTimers;
+import io.ecstream.server.tables.ModelLoader;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.OrderedBatch;
@@ -77,6 +78,7 @@ public final class ScoringPipeline {
       JobCatalog jobs,
       PairView pairs,
       LongPredicate isResultMissing,
+      ModelLoader loader,
       Checkpoint start) {
     this.isResultMissing = isResultMissing;
     this.pairs = pairs;
@@ -109,6 +111,7 @@ public final class ScoringPipeline {
         new UpdateChain(
             environment,
             jobs::getLearner,
+            loader,
             ModelCodec.readModel(start, learner),
             dataPieceCount,
             metrics);

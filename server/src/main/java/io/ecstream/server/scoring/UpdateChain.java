@@ -9,6 +9,7 @@ import io.ecstream.protocol.v1.ChangeKind;
 import io.ecstream.server.payload.HashedRows;
 import io.ecstream.server.payload.Rows;
 import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.tables.ModelLoader;
 import io.ecstream.server.wire.EntrySkip;
 import io.ecstream.server.wire.PackedRows;
 import io.ecstream.server.wire.PieceReply;
@@ -37,6 +38,7 @@ final class UpdateChain {
 
   private final Environment environment;
   private final LongFunction<Learner> learnersByEpoch;
+  private final ModelLoader loader;
   private final int dataPieceCount;
   private final ScoringMetrics metrics;
 
@@ -50,11 +52,13 @@ final class UpdateChain {
   UpdateChain(
       Environment environment,
       LongFunction<Learner> learnersByEpoch,
+      ModelLoader loader,
       Model model,
       int dataPieceCount,
       ScoringMetrics metrics) {
     this.environment = environment;
     this.learnersByEpoch = learnersByEpoch;
+    this.loader = loader;
     this.model = model;
     this.dataPieceCount = dataPieceCount;
     this.metrics = metrics;
@@ -79,10 +83,14 @@ final class UpdateChain {
     pendingUpdateCount += task.isUpdate() ? 1 : 0;
   }
 
-  /** Proceeds until an update lacks its input. */
+  /** Proceeds until an update lacks its input, or a micro-batch the table of its model. */
   void advanceChain() {
+    model = loader.resolveTable(model);
     while (!tasks.isEmpty()) {
       BatchTask task = tasks.getFirst();
+      if (!model.getHashedWeights().hasTable() && task.entry.hasRecord() && !task.entry.hasSkip()) {
+        return;
+      }
       task.setScoringModel(model);
       if (task.isUpdate()) {
         Model nextModel = tryComputeUpdate(task);
@@ -95,13 +103,15 @@ final class UpdateChain {
       if (task.entry.hasSkip()) {
         model = applySkip(task.entry.getSkip());
       }
+      model = loader.resolveTable(model);
       tasks.removeFirst().setNextModel(model);
     }
   }
 
   private Model applySkip(EntrySkip skip) {
+    Model kept = skip.getResetsHashedWeights() ? model.resetHashedWeights() : model;
     return skip.getNextModel().isEmpty()
-        ? model.withVersion(model.getVersion() + skip.getVersionIncrement())
+        ? kept.withVersion(model.getVersion() + skip.getVersionIncrement())
         : Model.fromBytes(skip.getNextModel().asReadOnlyByteBuffer());
   }
 

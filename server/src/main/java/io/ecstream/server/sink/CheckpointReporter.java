@@ -8,6 +8,7 @@ import io.ecstream.server.metadata.UptimeClock;
 import io.ecstream.server.results.ResultStore;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
+import io.ecstream.server.tables.CheckpointTables;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.Command;
 import io.ecstream.server.wire.ReportSinkProgress;
@@ -20,6 +21,7 @@ final class CheckpointReporter {
 
   private final Environment environment;
   private final MetadataReplica replica;
+  private final CheckpointTables tables;
   private final Interval reportInterval = Interval.ofNanos(PROGRESS_REPORT_INTERVAL_NANOS);
 
   /** Recent checkpoints, oldest first, whose results were not yet safe. */
@@ -28,7 +30,8 @@ final class CheckpointReporter {
   private final UptimeClock uptimeClock = new UptimeClock();
   private boolean isReporting;
 
-  CheckpointReporter(Environment environment, MetadataReplica replica) {
+  CheckpointReporter(Environment environment, MetadataReplica replica, CheckpointTables tables) {
+    this.tables = tables;
     this.environment = environment;
     this.replica = replica;
   }
@@ -47,7 +50,8 @@ final class CheckpointReporter {
         ReportSinkProgress.newBuilder()
             .setSinkPair(sinkPair)
             .setSyncedOffset(store.getSyncedOffset());
-    candidates.reversed().stream()
+    tables
+        .streamProposable(candidates)
         .filter(candidate -> state.areResultsSafe(candidate.getNextOffset()))
         .findFirst()
         .ifPresent(

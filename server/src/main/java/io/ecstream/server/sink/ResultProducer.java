@@ -16,6 +16,8 @@ import io.ecstream.server.results.ResultStore;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.PeerMonitor;
 import io.ecstream.server.scoring.ScoringPipeline;
+import io.ecstream.server.tables.PeerCheckpoints;
+import io.ecstream.server.tables.SinkTables;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.ResultShipment;
@@ -26,6 +28,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.stream.Collectors;
@@ -44,6 +47,7 @@ final class ResultProducer {
   private final NodeServices services;
   private final ResultStore store;
   private final OwnPair pair;
+  private final SinkTables tables;
   private final PeerMonitor peers;
   private final CreditWindow credit;
   private final OrderFreshness freshness;
@@ -53,6 +57,7 @@ final class ResultProducer {
       new ArrayDeque<>(Collections.nCopies(LAG_REPORT_COUNT, 0L));
   private ClusterConfig config;
   private ScoringPipeline pipeline;
+  private PeerCheckpoints peerCheckpoints;
 
   /** Every retained result between the cluster's checkpoint and this one is in the store. */
   private Checkpoint checkpoint = Checkpoint.getDefaultInstance();
@@ -76,7 +81,10 @@ final class ResultProducer {
       ClusterConfig config,
       NodeServices services,
       ResultStore store,
-      OwnPair pair) {
+      OwnPair pair,
+      SinkTables tables) {
+    this.tables = tables;
+    peerCheckpoints = new PeerCheckpoints(services.getReplica(), tables.loader());
     this.environment = environment;
     this.config = config;
     this.services = services;
@@ -129,6 +137,7 @@ final class ResultProducer {
     store.followSkips(skips);
     if (skipCount != skips.getCount()) {
       skipCount = skips.getCount();
+      peerCheckpoints = new PeerCheckpoints(services.getReplica(), tables.loader());
       peerCheckpoint = Checkpoint.getDefaultInstance();
       pipeline = createPipeline();
     }
@@ -144,6 +153,9 @@ final class ResultProducer {
     for (Checkpoint state : List.of(checkpoint, abandonedCheckpoint, peerCheckpoint)) {
       answer.putModels(state.getNextBatch(), state.getModel());
     }
+    Map.copyOf(answer.getModelsMap()).entrySet().stream()
+        .filter(model -> !tables.commands().isAvailable(model.getValue()))
+        .forEach(model -> answer.removeModels(model.getKey()));
     answer
         .setNextBatch(checkpoint.getNextBatch())
         .setMaxNextBatch(Math.max(checkpoint.getNextBatch(), abandonedCheckpoint.getNextBatch()));
@@ -272,6 +284,7 @@ final class ResultProducer {
         services.getReplica().getJobs(),
         pair,
         store::isOffsetMissing,
+        tables.loader(),
         checkpoint);
   }
 
@@ -320,7 +333,11 @@ final class ResultProducer {
     if (peerCheckpoint.getNextBatch() > checkpoint.getNextBatch()
         && !isSurveyOpen()
         && store.findGap(checkpoint.getNextOffset()) >= peerCheckpoint.getNextOffset()) {
-      skipToCheckpoint(peerCheckpoint, nowNanos);
+      Checkpoint loaded =
+          peerCheckpoints.selectCheckpoint(peerCheckpoint, pair.getPeerId(), nowNanos);
+      if (loaded.getNextBatch() > checkpoint.getNextBatch()) {
+        skipToCheckpoint(loaded, nowNanos);
+      }
     }
   }
 

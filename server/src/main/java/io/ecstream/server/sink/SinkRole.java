@@ -26,6 +26,7 @@ import io.ecstream.server.runtime.Role;
 import io.ecstream.server.scoring.ModelCodec;
 import io.ecstream.server.storage.NodeStorage;
 import io.ecstream.server.storage.RecordLog.StoredRecord;
+import io.ecstream.server.tables.SinkTables;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.CopyReport;
 import io.ecstream.server.wire.NodeMessage;
@@ -48,6 +49,7 @@ public final class SinkRole implements Role {
   private final OwnPair pair;
   private final ResultStore store;
   private final ResultServer resultServer;
+  private final SinkTables tables;
   private final ResultProducer producer;
   private final CheckpointReporter reporter;
   private final SinkRequests requests;
@@ -76,19 +78,23 @@ public final class SinkRole implements Role {
             environment.getMaxQueueBytes(),
             RESULT_WRITE_DELAY_NANOS);
     resultServer = new ResultServer(environment, services, store, config);
-    producer = new ResultProducer(environment, config, services, store, pair);
-    reporter = new CheckpointReporter(environment, services.getReplica());
+    tables = SinkTables.create(environment, services.getReplica(), services.getTableHolder());
+    producer = new ResultProducer(environment, config, services, store, pair, tables);
+    reporter = new CheckpointReporter(environment, services.getReplica(), tables.checkpoints());
     requests = new SinkRequests(environment, services.getReplica());
     subscriberRequests = new SubscriberRequests(services.getReplica(), resultServer);
-    historyRequests = new HistoryRequests(environment, services.getReplica());
-    changeRequests = new ChangeRequests(environment, services.getReplica(), historyRequests);
+    historyRequests = new HistoryRequests(environment, services.getReplica(), tables);
+    changeRequests =
+        new ChangeRequests(environment, services.getReplica(), historyRequests, tables);
     memberRequests =
         new MemberRequests(
             environment, services.getReplica(), services.getView(), services.getLossDetector());
-    skipRequests = new SkipRequests(environment, services.getReplica(), services.getLossDetector());
+    skipRequests =
+        new SkipRequests(
+            environment, services.getReplica(), services.getLossDetector(), tables.commands());
     upgradeRequests = new UpgradeRequests(environment, services.getReplica(), services.getView());
     backupRequests =
-        new BackupRequests(environment, services.getReplica(), services.getView(), store);
+        new BackupRequests(environment, services.getReplica(), services.getView(), store, tables);
     services.getSurveyResponder().addContributor(producer::describeProgress);
     services.getCopyReports().addContributor(this::describeCopies);
     services.getView().addListener(producer::replaceConfig);
@@ -190,6 +196,7 @@ public final class SinkRole implements Role {
       store.poll(state.getSubscriptions().getRetainedOffset(), nowNanos);
       producer.poll(state.getOrder(), backupRequests.getStopBatch(), nowNanos);
       Checkpoint checkpoint = producer.getCheckpoint();
+      tables.checkpoints().poll(checkpoint, nowNanos);
       resultServer.pollFeeds(
           pair.getNumber(), canProduceResults(), checkpoint.getNextOffset(), nowNanos);
       historyRequests.poll(checkpoint);
@@ -202,6 +209,7 @@ public final class SinkRole implements Role {
           nowNanos);
       reporter.poll(checkpoint, store, pair.getNumber(), nowNanos);
       skipRequests.poll(nowNanos);
+      tables.poll(checkpoint, nowNanos);
     }
     upgradeRequests.poll(nowNanos);
     services.poll(

@@ -32,6 +32,12 @@ record LogLayout(
     return new LogLayout("result", limitSegmentBytes(4 << 20, diskBytes), 1, 2, reservedBytes);
   }
 
+  /** Stops growing last of the large logs, because a table's copy releases payload. */
+  static LogLayout forTables(long diskBytes) {
+    long reservedBytes = Math.min(128L << 20, diskBytes / 64);
+    return new LogLayout("table", limitSegmentBytes(2 << 20, diskBytes), 0, 1, reservedBytes);
+  }
+
   static LogLayout forHistory(long diskBytes) {
     return new LogLayout("history", limitSegmentBytes(256 << 10, diskBytes), 1, 1, 0);
   }

@@ -11,8 +11,10 @@ import java.io.UncheckedIOException;
  * @param resultLog results. It may use disk space that {@code payloadLog} leaves free, so that
  *     accepted events can finish on a disk that is nearly full
  * @param historyLog a few small records that identify the metadata history that the node has seen
+ * @param tableLog the tables of hashed weights
  */
-public record NodeStorage(RecordLog payloadLog, RecordLog resultLog, RecordLog historyLog) {
+public record NodeStorage(
+    RecordLog payloadLog, RecordLog resultLog, RecordLog historyLog, RecordLog tableLog) {
   /**
    * Recovers the logs on {@code disk}. Blocks, so call it before the role thread starts.
    *
@@ -25,7 +27,8 @@ public record NodeStorage(RecordLog payloadLog, RecordLog resultLog, RecordLog h
       return new NodeStorage(
           new SegmentedLog(environment, disk, LogLayout.forPayload(diskBytes)),
           new SegmentedLog(environment, disk, LogLayout.forResults(diskBytes)),
-          new SegmentedLog(environment, disk, LogLayout.forHistory(diskBytes)));
+          new SegmentedLog(environment, disk, LogLayout.forHistory(diskBytes)),
+          new SegmentedLog(environment, disk, LogLayout.forTables(diskBytes)));
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot recover the logs in " + disk + ": " + e, e);
     }
@@ -36,5 +39,6 @@ public record NodeStorage(RecordLog payloadLog, RecordLog resultLog, RecordLog h
     payloadLog.poll();
     resultLog.poll();
     historyLog.poll();
+    tableLog.poll();
   }
 }

@@ -33,6 +33,11 @@ public final class SegmentFileWriter {
     return new SegmentFileWriter(disk, LogLayout.forHistory(disk.getTotalBytes()), random);
   }
 
+  public static SegmentFileWriter createForTables(Disk disk, RandomGenerator random)
+      throws IOException {
+    return new SegmentFileWriter(disk, LogLayout.forTables(disk.getTotalBytes()), random);
+  }
+
   public void appendRecord(ByteString key, ByteString value) throws IOException {
     int recordBytes = SegmentFormat.computeRecordBytes(key.size(), value.size());
     if (position + recordBytes > layout.segmentBytes()) {

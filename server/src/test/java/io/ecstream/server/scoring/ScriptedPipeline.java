@@ -86,6 +86,7 @@ final class ScriptedPipeline {
             new JobCatalog(config.job(), MetadataState::new),
             pairs,
             _ -> true,
+            model -> model,
             Checkpoint.getDefaultInstance());
   }
 

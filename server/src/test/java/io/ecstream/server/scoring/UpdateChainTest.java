@@ -105,6 +105,7 @@ class UpdateChainTest {
     return new UpdateChain(
         process,
         _ -> learner,
+        model -> model,
         learner.createInitialModel(),
         DATA_PIECE_COUNT,
         ScoringMetrics.register(new SimpleMeterRegistry()));

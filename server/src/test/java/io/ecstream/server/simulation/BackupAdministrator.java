@@ -11,6 +11,9 @@ import io.ecstream.protocol.v1.BackupLeaseResponse;
 import io.ecstream.protocol.v1.BackupResults;
 import io.ecstream.protocol.v1.BackupResultsRequest;
 import io.ecstream.protocol.v1.BackupState;
+import io.ecstream.protocol.v1.BackupStateRequest;
+import io.ecstream.protocol.v1.BackupTable;
+import io.ecstream.protocol.v1.BackupTableRequest;
 import io.ecstream.protocol.v1.ModelSummary.Reason;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.SinkPair;
@@ -18,6 +21,7 @@ import io.ecstream.server.backup.BackupRequests;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.sink.SinkRole;
+import io.ecstream.server.tables.TableParts;
 import io.ecstream.server.wire.BackupLease;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.MetadataSnapshot;
@@ -49,6 +53,9 @@ final class BackupAdministrator {
     /** The first offsets of the micro-batches whose results have not been read. */
     final TreeSet<Long> missingOffsets = new TreeSet<>();
 
+    /** The tables that have not been read. */
+    final Deque<Long> tableIds = new ArrayDeque<>();
+
     boolean hasLease;
     boolean hasState;
   }
@@ -74,8 +81,13 @@ final class BackupAdministrator {
     if (!backup.hasLease) {
       updateLease(backup.token, Action.ACTION_OPEN, () -> backup.hasLease = true);
     } else if (!backup.hasState) {
+      BackupStateRequest request = BackupStateRequest.newBuilder().setToken(backup.token).build();
       this.<BackupState>startCall(
-          BackupRequests::readState, state -> handleState(backup, state), _ -> {});
+          (requests, call) -> requests.readState(request, call),
+          state -> handleState(backup, state),
+          status -> handleFailure(backup, status));
+    } else if (!backup.tableIds.isEmpty()) {
+      readTable(backup, backup.tableIds.getFirst());
     } else if (backup.reads.isEmpty()) {
       assertThat(backup.missingOffsets).isEmpty();
       completedCount++;
@@ -101,6 +113,7 @@ final class BackupAdministrator {
       return;
     }
     backup.hasState = true;
+    backup.tableIds.addAll(state.getTableIdsList());
     cluster.history.getExpectedResults().getResultsFrom(state.getFirstOffset()).stream()
         .map(ResultBatch::getFirstOffset)
         .filter(_ -> state.getFirstOffset() < state.getEndOffset())
@@ -141,6 +154,8 @@ final class BackupAdministrator {
     assertThat(snapshot.getSavedModelsList())
         .filteredOn(model -> model.getReason() == Reason.REASON_AFTER_CHANGE)
         .hasSize((int) (checkpoint.getNextBatch() - microBatchCount));
+    assertThat(state.getTableIdsList())
+        .containsExactlyInAnyOrderElementsOf(TableChecker.listReferencedIds(restored));
     assertThat(restored.getBackupLeases().listLeases()).isEmpty();
     assertThat(restored.getSubscriptions().streamActive())
         .allMatch(subscription -> subscription.getPosition() >= state.getFirstOffset())
@@ -156,15 +171,29 @@ final class BackupAdministrator {
             backup.reads.add(request.toBuilder().setFirstOffset(results.getNextOffset()).build());
           }
         },
-        status -> {
-          if (status.getCode() != Status.Code.UNAVAILABLE && backup.equals(current)) {
-            // Only a small bound ends a lease that is renewed.
-            assertThat(status.getCode()).isEqualTo(Status.Code.OUT_OF_RANGE);
-            assertThat(cluster.config.settings().maxBacklogBytes())
-                .isLessThan(Settings.DEFAULTS.maxBacklogBytes());
-            current = new Backup();
-          }
-        });
+        status -> handleFailure(backup, status));
+  }
+
+  /** The simulation's tables fit one response. */
+  private void readTable(Backup backup, long tableId) {
+    BackupTableRequest request = BackupTableRequest.newBuilder().setTableId(tableId).build();
+    this.<BackupTable>startCall(
+        (requests, call) -> requests.readTable(request, call),
+        table -> {
+          assertThat(TableParts.isSnapshotOf(tableId, table.getContent())).isTrue();
+          backup.tableIds.remove(tableId);
+        },
+        status -> handleFailure(backup, status));
+  }
+
+  private void handleFailure(Backup backup, Status status) {
+    if (status.getCode() != Status.Code.UNAVAILABLE && backup.equals(current)) {
+      // Only a small bound ends a lease that is renewed.
+      assertThat(status.getCode()).isEqualTo(Status.Code.OUT_OF_RANGE);
+      assertThat(cluster.config.settings().maxBacklogBytes())
+          .isLessThan(Settings.DEFAULTS.maxBacklogBytes());
+      current = new Backup();
+    }
   }
 
   private void verifyBatch(Backup backup, BackupResultsRequest request, ByteString bytes) {

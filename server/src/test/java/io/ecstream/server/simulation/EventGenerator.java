@@ -54,21 +54,23 @@ class EventGenerator {
         .setEventIds(ByteString.copyFrom(eventIds.flip()))
         .setLabels(createColumn(eventCount, this::drawLabel))
         .setSampleWeights(createColumn(weightCount, () -> random.nextDouble(3)))
-        .setFeatures(createFeatures(eventCount))
+        .setFeatures(createFeatures(job, eventCount))
         .build();
   }
 
   /** Returns the events of one request with the feature columns of a later job. */
   EventColumns createEventsForJob(Job laterJob) {
     EventColumns events = createEvents();
-    int valueCount = Columns.countEvents(events) * laterJob.getFeatureCount();
-    return events.toBuilder().setFeatures(createColumn(valueCount, this::drawFeature)).build();
+
+    return events.toBuilder()
+        .setFeatures(createFeatures(laterJob, Columns.countEvents(events)))
+        .build();
   }
 
-  private ByteString createFeatures(int eventCount) {
-    Iterator<Feature> features = Iterables.cycle(job.features()).iterator();
+  private ByteString createFeatures(Job featureJob, int eventCount) {
+    Iterator<Feature> features = Iterables.cycle(featureJob.features()).iterator();
     return createColumn(
-        eventCount * job.getFeatureCount(),
+        eventCount * featureJob.getFeatureCount(),
         () ->
             features.next().isHashed()
                 ? TextHash.hashText("x".repeat(random.nextInt(6)))

@@ -18,8 +18,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -39,6 +42,9 @@ final class ExpectedResults {
 
   /** Each repeats one entry on another instance, without training if its argument is true. */
   private final List<BiConsumer<ExpectedResults, Boolean>> steps = new ArrayList<>();
+
+  /** The models with hashed weights that may be imported, by their bytes, which lack the table. */
+  private final Map<ByteString, Model> importsByBytes = new HashMap<>();
 
   private long endOffset;
   private int changeCount;
@@ -96,6 +102,10 @@ final class ExpectedResults {
     return other;
   }
 
+  void addImportCandidate(Model model) {
+    importsByBytes.put(ByteString.copyFrom(model.toBytes()), model);
+  }
+
   void appendChange(OrderedBatch entry, Job job) {
     steps.add((other, _) -> other.appendChange(entry, job));
     switch (entry.getChangeKind()) {
@@ -116,7 +126,14 @@ final class ExpectedResults {
       }
       case CHANGE_KIND_FREEZE -> run.setFrozen(true);
       case CHANGE_KIND_UNFREEZE -> run.setFrozen(false);
-      default -> run.importCoefficients(toArray(entry.getImportedModel()));
+      default -> {
+        if (entry.hasImportedModel()) {
+          run.importCoefficients(toArray(entry.getImportedModel()));
+        } else {
+          run.restoreModel(
+              Objects.requireNonNull(importsByBytes.get(entry.getRestoredModel())), job);
+        }
+      }
     }
     changeCount++;
     models.add(run.getModel());

@@ -1,9 +1,13 @@
 package io.ecstream.server.simulation;
 
+import com.google.common.primitives.Doubles;
 import io.ecstream.config.JobFile;
+import io.ecstream.config.ModelMessages;
 import io.ecstream.config.NodeRole;
 import io.ecstream.core.model.Feature;
+import io.ecstream.core.model.HashSettings;
 import io.ecstream.core.model.Job;
+import io.ecstream.core.model.Learner;
 import io.ecstream.protocol.v1.ChangeResponse;
 import io.ecstream.protocol.v1.Coefficients;
 import io.ecstream.protocol.v1.ExportModelRequest;
@@ -18,6 +22,7 @@ import io.ecstream.server.sink.SinkRole;
 import io.ecstream.verify.check.Invariant;
 import io.grpc.Status;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -104,11 +109,9 @@ final class JobAdministrator implements Administrator {
               .build();
       return (changes, responder) -> changes.freezeModel(request, responder);
     }
-    List<Double> weights =
-        cluster.random.doubles(expected.getJobs().getLast().getFeatureCount()).boxed().toList();
     ImportModelRequest request =
         ImportModelRequest.newBuilder()
-            .setCoefficients(Coefficients.newBuilder().addAllWeights(weights))
+            .setCoefficients(drawCoefficients(expected.getJobs().getLast()))
             .setJobEpoch(jobEpoch)
             .setImportToken(token)
             .build();
@@ -119,8 +122,51 @@ final class JobAdministrator implements Administrator {
                 response -> ChangeResponse.newBuilder().setBatch(response.getBatch()).build()));
   }
 
+  private Coefficients drawCoefficients(Job job) {
+    double[] weights = cluster.random.doubles(job.getFeatureCount()).toArray();
+    if (!job.hasHashedColumns()) {
+      return Coefficients.newBuilder().addAllWeights(Doubles.asList(weights)).build();
+    }
+    Learner learner = new Learner(job);
+    Arrays.stream(learner.getHashedIndexes()).forEach(index -> weights[index] = 0);
+    Coefficients coefficients =
+        ModelMessages.exportCoefficients(learner.createInitialModel()).toBuilder()
+            .clearWeights()
+            .addAllWeights(Doubles.asList(weights))
+            .clearHashedWeights()
+            .addAllHashedWeights(
+                cluster.random.doubles(1L << job.hashing().bits()).boxed().toList())
+            .build();
+    expected.addImportCandidate(ModelMessages.importModel(learner, 0, coefficients, List.of()));
+    return coefficients;
+  }
+
+  /**
+   * Changes the optimizer. Some updates reset the hashed weights, and some remove their columns.
+   */
+  private Job drawHashedJob() {
+    Job first = cluster.config.job();
+    Job previous = expected.getJobs().getLast();
+    Job job = first.withOptimizer(Scenario.removeL1(Scenario.drawJob(cluster.random).optimizer()));
+    return switch (cluster.random.nextInt(6)) {
+      case 0 -> job.withHashing(new HashSettings(List.of(), cluster.random.nextInt(6, 9)));
+      case 1 ->
+          new Job(
+              List.of(first.features().get(1)),
+              List.of(0.25),
+              0,
+              job.loss(),
+              job.optimizer(),
+              job.maxBatchEvents());
+      default -> previous.hasHashedColumns() ? job.withHashing(previous.hashing()) : job;
+    };
+  }
+
   /** Changes the optimizer, and in most cases the features and their scaling. */
   private Job drawJob() {
+    if (cluster.config.job().hasHashedColumns()) {
+      return drawHashedJob();
+    }
     Job previous = expected.getJobs().getLast();
     Job drawn = Scenario.drawJob(cluster.random);
     List<Feature> features =

@@ -52,6 +52,10 @@ final class LogTracker<K> {
     return isHeld(key) || lostKeys.contains(key);
   }
 
+  Set<K> getHeldKeys() {
+    return heldCounts.keySet();
+  }
+
   boolean isEmpty() {
     return heldCounts.isEmpty();
   }

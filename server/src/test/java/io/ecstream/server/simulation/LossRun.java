@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 
 /** A serving cluster with two producers and no subscriber, whose input the test destroys. */
 final class LossRun {
@@ -31,6 +32,15 @@ final class LossRun {
   final List<ModelProducer> producers = new ArrayList<>();
 
   LossRun(long seed, Plan plan, int sourceCount, int pairCount) {
+    this(seed, plan, sourceCount, pairCount, UnaryOperator.identity());
+  }
+
+  LossRun(
+      long seed,
+      Plan plan,
+      int sourceCount,
+      int pairCount,
+      UnaryOperator<Scenario> changeScenario) {
     SplittableRandom random = new SplittableRandom(seed);
     Settings defaults = Settings.DEFAULTS;
     ClusterConfig config =
@@ -45,8 +55,10 @@ final class LossRun {
             Scenario.replaceSinks(ScriptedRun.createNodes(sourceCount), pairCount));
     cluster =
         new SimulatedCluster(
-            random, new Scenario(Scenario.Kind.CHAOS, config, Scenario.UNREACHED_QUEUE_BYTES));
-    EventGenerator generator = new EventGenerator(random, config.job());
+            random,
+            changeScenario.apply(
+                new Scenario(Scenario.Kind.CHAOS, config, Scenario.UNREACHED_QUEUE_BYTES)));
+    EventGenerator generator = new EventGenerator(random, cluster.config.job());
     for (String producerId : List.of("first", "second")) {
       producers.add(new ModelProducer(cluster, producerId, generator, _ -> {}, 30_000_000));
     }

@@ -56,6 +56,10 @@ final class ModelSubscriber implements SimulatedReceiver.Reader {
     return nextOffset;
   }
 
+  void stopReceiving() {
+    receiver.stopReceiving();
+  }
+
   void stopCommitting() {
     isCommitting = false;
   }

@@ -23,12 +23,14 @@ final class RetentionChecker {
   private final SimulatedCluster cluster;
   private final CommittedHistory history;
   private final LongSupplier consumedOffset;
+  private final TableChecker tables;
 
   /** {@code consumedOffset} is the offset below which every subscriber has saved the results. */
   RetentionChecker(SimulatedCluster cluster, LongSupplier consumedOffset) {
     this.cluster = cluster;
     this.consumedOffset = consumedOffset;
     history = cluster.history;
+    tables = new TableChecker(cluster, this::countCopies);
 
     history.addBatchListener(this::checkTwoSyncedCopies);
     history.addBatchListener(batch -> checkBacklogBound());
@@ -39,14 +41,16 @@ final class RetentionChecker {
 
   /** Returns whether nothing that an earlier disk fault destroyed is still needed and missing. */
   boolean isDamageRepaired() {
-    return listHolders().stream()
-        .allMatch(
-            node ->
-                !node.hasUnassessedDamage()
-                    && node.payloadTracker.getLostKeys().stream()
-                        .allMatch(history.getState()::isRecordObsolete)
-                    && node.resultTracker.getLostKeys().stream()
-                        .allMatch(id -> isOnBothSinksIfNeeded(id.sinkPair(), id.firstOffset())));
+    return tables.isDamageRepaired()
+        && listHolders().stream()
+            .allMatch(
+                node ->
+                    !node.hasUnassessedDamage()
+                        && node.payloadTracker.getLostKeys().stream()
+                            .allMatch(history.getState()::isRecordObsolete)
+                        && node.resultTracker.getLostKeys().stream()
+                            .allMatch(
+                                id -> isOnBothSinksIfNeeded(id.sinkPair(), id.firstOffset())));
   }
 
   boolean hasTwoPayloadCopies() {
@@ -68,6 +72,7 @@ final class RetentionChecker {
 
   boolean isAllSpaceReleased() {
     return history.getState().getBacklogBytes() == 0
+        && tables.isSpaceReleased()
         && listHolders().stream()
             .allMatch(node -> node.payloadTracker.isEmpty() && node.resultTracker.isEmpty());
   }
@@ -77,6 +82,7 @@ final class RetentionChecker {
   }
 
   private void observeNode(SimulatedNode node) {
+    tables.observeNode(node);
     node.payloadTracker.setReleaseListener(id -> checkPayloadRelease(node, id));
     node.resultTracker.setReleaseListener(id -> checkResultRelease(node, id));
     node.payloadTracker.setAppendListener(
@@ -85,6 +91,7 @@ final class RetentionChecker {
 
   /** The disk of a removed node may be erased at once. */
   private void checkRemainingCopies() {
+    tables.checkCopies();
     streamRetainedBatches().filter(OrderedBatch::hasRecord).forEach(this::checkTwoSyncedCopies);
     long checkpointOffset = history.getState().getOrder().getCheckpoint().getNextOffset();
     for (ResultBatch batch : history.getExpectedResults().getResultsFrom(getRetainedOffset())) {
@@ -155,6 +162,7 @@ final class RetentionChecker {
 
   /** The release of a record that commits later is caught by {@link #checkTwoSyncedCopies}. */
   private void checkPayloadRelease(SimulatedNode node, RecordId id) {
+    tables.checkCopies();
     history
         .findBatch(id)
         .ifPresent(

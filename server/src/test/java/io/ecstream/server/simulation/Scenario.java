@@ -99,15 +99,14 @@ public record Scenario(Kind kind, ClusterConfig config, long maxQueueBytes) {
     List<Feature> features =
         List.of(
             Feature.createHashed("a", 0), job.features().getFirst(), Feature.createHashed("b", 3));
-    OptimizerSettings optimizer =
-        new OptimizerSettings(job.optimizer().type(), 0.01, 0, job.optimizer().l2(), 100);
+
     Job hashedJob =
         new Job(
             features,
             List.of(0.0, 0.5, 0.0),
             job.initialIntercept(),
             job.loss(),
-            optimizer,
+            removeL1(job.optimizer()),
             job.maxBatchEvents(),
             job.columns(),
             new HashSettings(List.of(new HashSettings.Cross("a", "b")), random.nextInt(6, 9)));
@@ -123,6 +122,12 @@ public record Scenario(Kind kind, ClusterConfig config, long maxQueueBytes) {
             null,
             config.nodes()),
         maxQueueBytes);
+  }
+
+  /** A job with hashed columns refuses {@code l1}. */
+  static OptimizerSettings removeL1(OptimizerSettings optimizer) {
+    return new OptimizerSettings(
+        optimizer.type(), optimizer.learningRate(), 0, optimizer.l2(), optimizer.gradientClip());
   }
 
   /** Returns this scenario with {@code pairCount} sink pairs. */

@@ -27,7 +27,11 @@ final class ScriptedRun implements ModelProducer.Listener {
 
   /** {@code meanGapNanos} is the mean time between the producer's requests. */
   ScriptedRun(long seed, List<NodeConfig> nodes, long meanGapNanos) {
-    cluster = new SimulatedCluster(new SplittableRandom(seed), createScenario(nodes));
+    this(seed, createScenario(nodes), meanGapNanos);
+  }
+
+  ScriptedRun(long seed, Scenario scenario, long meanGapNanos) {
+    cluster = new SimulatedCluster(new SplittableRandom(seed), scenario);
     EventGenerator generator = new EventGenerator(cluster.random, cluster.config.job());
     producer = new ModelProducer(cluster, "producer", generator, this, meanGapNanos);
     subscriber = new ModelSubscriber(cluster, "default", () -> {});
@@ -106,7 +110,7 @@ final class ScriptedRun implements ModelProducer.Listener {
     maxLatencyNanos = Math.max(maxLatencyNanos, latencyNanos);
   }
 
-  private static Scenario createScenario(List<NodeConfig> nodes) {
+  static Scenario createScenario(List<NodeConfig> nodes) {
     Job job =
         new Job(
             List.of(new Feature("x", 0, 1)),

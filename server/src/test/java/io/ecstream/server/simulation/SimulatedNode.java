@@ -19,6 +19,7 @@ import io.ecstream.server.storage.NodeStorage;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.RecordId;
 import io.ecstream.server.wire.RecordReference;
+import io.ecstream.server.wire.TablePart;
 import java.io.UncheckedIOException;
 import java.util.Objects;
 import java.util.Optional;
@@ -47,6 +48,10 @@ final class SimulatedNode {
 
   /** By the first offset of a micro-batch. */
   final LogTracker<ResultId> resultTracker = new LogTracker<>(ResultId::parseKey);
+
+  /** By the key of each part. */
+  final LogTracker<TablePart> tableTracker =
+      new LogTracker<>(key -> Protobufs.parseMessage(TablePart.parser(), key));
 
   private final SimulatedCluster cluster;
   private SimulatedDisk disk;
@@ -216,6 +221,7 @@ final class SimulatedNode {
     return new NodeStorage(
         payloadTracker.observeLog(storage.payloadLog(), isDamaged),
         resultTracker.observeLog(storage.resultLog(), isDamaged),
-        storage.historyLog());
+        storage.historyLog(),
+        tableTracker.observeLog(storage.tableLog(), isDamaged));
   }
 }

@@ -123,6 +123,30 @@ final class Simulation {
         Workload.Variant.BASIC);
   }
 
+  /**
+   * Returns a run of a job with hashed columns and a {@link JobAdministrator}. By the seed, it has
+   * any faults, those with resizing and backups, the loss of each zone, or storage faults.
+   */
+  static Simulation createWithHashedChanges(long seed) {
+    int variant = Math.floorMod(seed, 4);
+    Kind kind = List.of(Kind.CHAOS, Kind.CHAOS, Kind.ZONE_LOSS, Kind.STORAGE_FAULTS).get(variant);
+    Simulation simulation =
+        new Simulation(
+            seed,
+            random -> {
+              Scenario scenario = Scenario.drawScenario(random, kind).withHashedColumns(random);
+              return kind == Kind.ZONE_LOSS
+                  ? scenario.withZones(random)
+                  : scenario.withSinkPairs(random.nextInt(1, 3));
+            },
+            Workload.Variant.JOB_UPDATES);
+    if (variant == 1) {
+      simulation.members.startRandomChanges(/* mayStopProcessors= */ true);
+      new BackupAdministrator(simulation.cluster).makeCalls();
+    }
+    return simulation;
+  }
+
   /** Returns a run under any faults in which controllers, sources and sinks share three hosts. */
   static Simulation createWithSharedHosts(long seed) {
     return new Simulation(

@@ -47,6 +47,11 @@ final class SimulationTest {
   }
 
   @Test
+  void keepsTheHashedWeightsThroughChangesResizingAndTheLossOfDisks() throws InterruptedException {
+    runSeeds("0..23", Simulation::createWithHashedChanges);
+  }
+
+  @Test
   void keepsEveryPromiseAcrossScalingUpdates() throws InterruptedException {
     runSeeds("0..39", Simulation::createWithScalingUpdates);
   }

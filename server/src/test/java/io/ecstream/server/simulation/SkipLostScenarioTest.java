@@ -16,6 +16,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Seeded losses of input, each followed by a skip, restarts and the return of an earlier disk. */
 final class SkipLostScenarioTest {
@@ -51,10 +52,31 @@ final class SkipLostScenarioTest {
     Loss loss = LOSSES.get(seed % LOSSES.size());
     Plan plan = PLANS.get(seed / LOSSES.size() % PLANS.size());
     LossRun run = new LossRun(seed, plan, random.nextInt(2, 4), random.nextInt(1, 4));
-    SkipChecker checker = new SkipChecker(run);
-    RecordingSubscriber running = new RecordingSubscriber(run.cluster, LossRun.SUBSCRIPTION);
     List<ChangeKind> changeKinds =
         CHANGE_KINDS.get(seed / (LOSSES.size() * PLANS.size()) % CHANGE_KINDS.size());
+    runScenario(run, loss, changeKinds, random);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+  void resumesWithTheSurvivingHashedWeights(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    LossRun run =
+        new LossRun(
+            seed,
+            Plan.AUTO,
+            3,
+            random.nextInt(1, 3),
+            scenario -> scenario.withHashedColumns(random));
+    List<ChangeKind> changeKinds =
+        seed < LOSSES.size() ? List.of() : List.of(ChangeKind.CHANGE_KIND_ROLLBACK);
+    runScenario(run, LOSSES.get(seed % LOSSES.size()), changeKinds, random);
+  }
+
+  private static void runScenario(
+      LossRun run, Loss loss, List<ChangeKind> changeKinds, SplittableRandom random) {
+    SkipChecker checker = new SkipChecker(run);
+    RecordingSubscriber running = new RecordingSubscriber(run.cluster, LossRun.SUBSCRIPTION);
     if (!changeKinds.isEmpty()) {
       sendChanges(run.cluster, changeKinds, 1);
     }

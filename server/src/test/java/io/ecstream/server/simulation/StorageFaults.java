@@ -54,7 +54,7 @@ final class StorageFaults {
         () -> disks.forEach(disk -> disk.setReadFailureProbability(0)));
   }
 
-  /** Flips a bit of the payloads and results that {@code nodes} receive. */
+  /** Flips a bit of the payloads, results and tables that {@code nodes} receive. */
   Fault corruptCopies(List<SimulatedNode> nodes, double probability) {
     for (SimulatedNode node : nodes) {
       node.setMessageFilter(
@@ -112,6 +112,11 @@ final class StorageFaults {
     switch (message.getKindCase()) {
       case STORE_RECORD ->
           copy.getStoreRecordBuilder().setPayload(flipBit(message.getStoreRecord().getPayload()));
+      case TABLE_PART -> {
+        if (!message.getTablePart().getIsMissing() && message.getTablePart().getTotalBytes() > 0) {
+          copy.getTablePartBuilder().setContent(flipBit(message.getTablePart().getContent()));
+        }
+      }
       case RESULT_SHIPMENT ->
           copy.getResultShipmentBuilder().getBatchesBuilderList().forEach(this::corruptResults);
       case FETCHED_RESULTS ->

@@ -1,0 +1,156 @@
+package io.ecstream.server.tables;
+
+import static io.ecstream.server.runtime.Timeouts.PROGRESS_REPORT_INTERVAL_NANOS;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.core.model.HashedWeights;
+import io.ecstream.core.model.Job;
+import io.ecstream.core.model.Model;
+import io.ecstream.core.model.TableReference;
+import io.ecstream.core.model.TableSnapshot;
+import io.ecstream.core.model.WeightTable;
+import io.ecstream.server.metadata.TableRegistry;
+import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.Interval;
+import io.ecstream.server.wire.Checkpoint;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Brings tables into a sink's memory. All methods run on the role thread. */
+public final class TableLoader implements ModelLoader {
+  /** The heap that a sink needs for each weight: for its versions, a snapshot and an export. */
+  private static final long HEAP_BYTES_PER_WEIGHT = 160;
+
+  private final Environment environment;
+  private final TableHolder holder;
+  private final TableCache cache;
+  private final Interval retryInterval = Interval.ofNanos(PROGRESS_REPORT_INTERVAL_NANOS);
+  private boolean isLoading;
+
+  public TableLoader(Environment environment, TableHolder holder) {
+    this.environment = environment;
+    this.holder = holder;
+    cache = holder.getCache();
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} if this process's heap is too small for {@code job}.
+   */
+  public static void validateHeap(Job job) {
+    long requiredMib =
+        job.hasHashedColumns() ? (HEAP_BYTES_PER_WEIGHT << job.hashing().bits()) >> 20 : 0;
+    long heapMib = Runtime.getRuntime().maxMemory() >> 20;
+    if (heapMib < requiredMib) {
+      throw new IllegalArgumentException(
+          "hash_bits is %d, which needs a heap of %d MiB in each sink, but this one has %d MiB; reduce hash_bits, or raise -Xmx in ECSTREAM_SINK_JAVA_OPTIONS"
+              .formatted(job.hashing().bits(), requiredMib, heapMib));
+    }
+  }
+
+  @Override
+  public Model resolveTable(Model model) {
+    HashedWeights weights = model.getHashedWeights();
+    if (weights.hasTable()) {
+      cache.recordLatest(weights.getReference().usedCount() == 0 ? null : weights.getTable());
+      return model;
+    }
+    WeightTable table = cache.findTable(weights.getReference().id());
+    if (table != null) {
+      cache.recordLatest(table);
+      return model.withTable(table);
+    }
+    if (!isLoading && retryInterval.tryRestart(environment.getNanoTime())) {
+      isLoading = true;
+      loadVersion(weights.getReference(), "", () -> isLoading = false);
+    }
+    return model;
+  }
+
+  /** Returns whether the serialized {@code model} needs no table, or one that is in memory. */
+  public boolean isInMemory(ByteString model) {
+    TableReference reference = TableRegistry.findReference(model);
+    return reference == null || cache.findTable(reference.id()) != null;
+  }
+
+  /** Lets this sink supply the table of {@code model} to a request that follows in this poll. */
+  public void addTable(Model model) {
+    if (model.getHashedWeights().getReference().usedCount() > 0) {
+      cache.addTable(model.getHashedWeights().getTable());
+    }
+  }
+
+  /**
+   * Gives {@code completion} the model with its table, to be read only; or empty if none has it.
+   */
+  public void readModel(Model model, Consumer<Optional<Model>> completion) {
+    TableReference reference = model.getHashedWeights().getReference();
+    WeightTable cached = cache.findTable(reference.id());
+    if (model.getHashedWeights().hasTable() || cached != null) {
+      completion.accept(Optional.of(cached == null ? model : model.withTable(cached)));
+      return;
+    }
+    loadTable(
+        reference,
+        null,
+        "",
+        /* isDetached= */ true,
+        table -> completion.accept(table.map(model::withTable)));
+  }
+
+  /** Call in each poll, with the state after the sink's latest result. */
+  public void poll(Checkpoint latest) {
+    cache.evictTables(TableRegistry.findReference(latest.getModel()));
+  }
+
+  /** Adds a version to the cache if it can be read, and then runs {@code completion}. */
+  void loadVersion(TableReference reference, String preferredId, Runnable completion) {
+    WeightTable latest = cache.findLatest();
+    loadTable(
+        reference,
+        latest != null && latest.getReference().size() == reference.size() ? latest : null,
+        preferredId,
+        /* isDetached= */ false,
+        table -> {
+          // The chain may have computed the version meanwhile.
+          if (table.isPresent() && cache.findTable(reference.id()) == null) {
+            cache.recordLatest(table.get());
+          }
+          completion.run();
+        });
+  }
+
+  private void loadTable(
+      TableReference reference,
+      @Nullable WeightTable base,
+      String preferredId,
+      boolean isDetached,
+      Consumer<Optional<WeightTable>> completion) {
+    holder.readTable(
+        reference.id(),
+        base == null ? 0 : base.getReference().id(),
+        preferredId,
+        result ->
+            environment.compute(
+                () ->
+                    result
+                        .flatMap(fetched -> decodeTable(fetched, base, isDetached))
+                        .filter(table -> table.getReference().equals(reference)),
+                completion));
+  }
+
+  private static Optional<WeightTable> decodeTable(
+      TableFetch.Result fetched, @Nullable WeightTable base, boolean isDetached) {
+    ByteBuffer bytes = fetched.bytes().asReadOnlyByteBuffer();
+    try {
+      return Optional.of(
+          base == null || fetched.baseId() == 0
+              ? TableSnapshot.decodeTable(bytes, isDetached)
+              : base.applyEncodedChanges(bytes));
+    } catch (IllegalArgumentException _) {
+      // The caller repeats the load, as after any failure.
+      return Optional.empty();
+    }
+  }
+}
