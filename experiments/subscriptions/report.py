@@ -58,7 +58,7 @@ def print_thread_cores(pids: dict[str, int]) -> None:
 
 
 def print_figures(scenario: str, figures_file: Path) -> None:
-    figures = json.loads(figures_file.read_text())
+    figures = json.loads(figures_file.read_text().splitlines()[-1])
     seconds = figures["duration_seconds"]
     print(
         f"{scenario}: {figures['events_per_second']} events/s, wrong {figures['wrong_count']};",
