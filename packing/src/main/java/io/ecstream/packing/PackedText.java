@@ -154,7 +154,7 @@ public final class PackedText {
     return heads;
   }
 
-  int getEntryLength(int entryIndex) {
+  public int getEntryLength(int entryIndex) {
     return prefixLength + (int) suffixLengths[entryIndex];
   }
 }

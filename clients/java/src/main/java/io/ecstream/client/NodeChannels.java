@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 @SuppressWarnings("FutureReturnValueIgnored") // Tasks report through their own futures.
 final class NodeChannels implements AutoCloseable {
   private static final int TICKS_PER_RECONNECTION = 10;
+  private static final int TICKS_PER_LAZY_RECONNECTION = 50;
   private static final int SOCKET_THREAD_COUNT = 2;
   private static final long SHUTDOWN_TIMEOUT_MILLIS = 5_000;
 
@@ -51,6 +52,7 @@ final class NodeChannels implements AutoCloseable {
   private final TickClock clock = new TickClock();
   private List<String> currentAddresses;
   private long tickCount;
+  private boolean reconnectsLazily;
   private Runnable tickListener = () -> {};
 
   NodeChannels(String roleName, List<String> addresses, ClientConfig config) {
@@ -184,6 +186,11 @@ final class NodeChannels implements AutoCloseable {
         });
   }
 
+  /** Dials unreachable nodes less often, for a client that can wait. Only for the I/O thread. */
+  void setReconnectsLazily(boolean isLazy) {
+    reconnectsLazily = isLazy;
+  }
+
   void execute(Runnable task) {
     eventLoop.execute(task);
   }
@@ -306,7 +313,8 @@ final class NodeChannels implements AutoCloseable {
 
   private void handleTick() {
     clock.recordTick();
-    if (tickCount++ % TICKS_PER_RECONNECTION == 0) {
+    if (tickCount++ % (reconnectsLazily ? TICKS_PER_LAZY_RECONNECTION : TICKS_PER_RECONNECTION)
+        == 0) {
       connectChannels();
     }
     tickListener.run();

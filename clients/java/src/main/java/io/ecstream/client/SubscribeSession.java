@@ -111,6 +111,8 @@ final class SubscribeSession implements ResultReceiver.Transport, ResultReceiver
     }
     pollReceiver();
     unreachableSinks = receiver.listUnreachableSinks();
+    // Thousands of filtered subscribers may dial one failed sink, while its peer serves them.
+    channels.setReconnectsLazily(isFiltered && unreachableSinks.isEmpty());
   }
 
   void pollReceiver() {

@@ -2,38 +2,45 @@ package io.ecstream.server.results;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.config.SubscriptionRequests;
 import io.ecstream.protocol.v1.StreamFilter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * Numbers the distinct filters, and finds those whose names or prefixes match a stream, with one
  * lookup for its name and one per prefix length. Immutable.
  */
 final class FilterIndex {
-  private static final int[] NO_MATCHES = {};
-
   private final Map<StreamFilter, Integer> indexesByFilter = new HashMap<>();
-  private final Map<ByteString, int[]> indexesByName = new HashMap<>();
-  private final Map<ByteString, int[]> indexesByPrefix = new HashMap<>();
+  private final NameTable names;
+  private final NameTable prefixes;
   private final int[] prefixLengths;
 
   /** The filters without names and prefixes, which match every stream. */
-  private int[] unconditionalIndexes = NO_MATCHES;
+  private final int[] unconditionalIndexes;
 
   FilterIndex(List<StreamFilter> filters) {
-    for (StreamFilter filter : filters) {
-      int index = indexesByFilter.size();
-      if (indexesByFilter.putIfAbsent(filter, index) == null) {
-        addEntries(filter, new int[] {index});
-      }
+    List<StreamFilter> distinct = filters.stream().distinct().toList();
+    Map<ByteString, int[]> indexesByName = new HashMap<>();
+    Map<ByteString, int[]> indexesByPrefix = new HashMap<>();
+    for (int index = 0; index < distinct.size(); index++) {
+      StreamFilter filter = distinct.get(index);
+      indexesByFilter.put(filter, index);
+      addEntries(indexesByName, filter.getNamesList(), index);
+      addEntries(indexesByPrefix, filter.getPrefixesList(), index);
     }
+    names = new NameTable(indexesByName);
+    prefixes = new NameTable(indexesByPrefix);
     prefixLengths =
         indexesByPrefix.keySet().stream().mapToInt(ByteString::size).distinct().sorted().toArray();
+    unconditionalIndexes =
+        IntStream.range(0, distinct.size())
+            .filter(index -> SubscriptionRequests.countEntries(distinct.get(index)) == 0)
+            .toArray();
   }
 
   int getFilterCount() {
@@ -53,12 +60,9 @@ final class FilterIndex {
    * once for each of a filter's entries that matches. The caller must not modify them.
    */
   int[] findMatches(byte[] stream, int length) {
-    int[] matches = unconditionalIndexes;
-    if (!indexesByName.isEmpty()) {
-      matches = joinIndexes(matches, findEntry(indexesByName, stream, length));
-    }
+    int[] matches = joinIndexes(unconditionalIndexes, names.findIndexes(stream, length));
     for (int index = 0; index < prefixLengths.length && prefixLengths[index] <= length; index++) {
-      matches = joinIndexes(matches, findEntry(indexesByPrefix, stream, prefixLengths[index]));
+      matches = joinIndexes(matches, prefixes.findIndexes(stream, prefixLengths[index]));
     }
     return matches;
   }
@@ -71,19 +75,8 @@ final class FilterIndex {
     return Ints.concat(first, second);
   }
 
-  private static int[] findEntry(Map<ByteString, int[]> entries, byte[] stream, int length) {
-    return entries.getOrDefault(UnsafeByteOperations.unsafeWrap(stream, 0, length), NO_MATCHES);
-  }
-
-  private void addEntries(StreamFilter filter, int[] indexes) {
-    if (SubscriptionRequests.countEntries(filter) == 0) {
-      unconditionalIndexes = Ints.concat(unconditionalIndexes, indexes);
-    }
-    for (String name : filter.getNamesList()) {
-      indexesByName.merge(ByteString.copyFromUtf8(name), indexes, Ints::concat);
-    }
-    for (String prefix : filter.getPrefixesList()) {
-      indexesByPrefix.merge(ByteString.copyFromUtf8(prefix), indexes, Ints::concat);
-    }
+  private static void addEntries(Map<ByteString, int[]> entries, List<String> texts, int index) {
+    int[] indexes = {index};
+    texts.forEach(text -> entries.merge(ByteString.copyFromUtf8(text), indexes, Ints::concat));
   }
 }

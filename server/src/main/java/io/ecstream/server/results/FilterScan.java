@@ -7,6 +7,7 @@ import io.ecstream.protocol.v1.FilteredResults;
 import io.ecstream.protocol.v1.PackedEvents;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.server.metadata.SubscriptionFilter;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -27,50 +28,45 @@ final class FilterScan {
   /** {@code results} has every match from the query's start offset up to {@code endOffset}. */
   record Selection(FilteredResults results, long endOffset, boolean isStoppedAtMatch) {}
 
-  /** The progress of one query. */
-  private static final class Partition {
-    final FilteredResultsBuilder builder = new FilteredResultsBuilder();
-    final boolean isUnlabelledOnly;
-    int remainingBytes;
-
-    /** The lowest offset that the query can still select, or the match at which it stopped. */
-    long nextOffset;
-
-    boolean isStopped;
-
-    Partition(Query query) {
-      isUnlabelledOnly = query.filter().getMessage().getUnlabelledOnly();
-      remainingBytes = query.maxBytes();
-      nextOffset = query.startOffset();
-    }
-
-    Selection buildSelection(long scannedOffset) {
-      long endOffset = isStopped ? nextOffset : Math.max(nextOffset, scannedOffset);
-      return new Selection(builder.buildResults(), endOffset, isStopped);
-    }
-  }
-
   private final StreamRouter router;
-  private final Partition[] partitions;
+  private final ResultPartitioner partitioner;
   private final long startOffset;
   private final byte[] streamBuffer = new byte[PackedText.MAX_ENTRY_BYTES];
+
+  /** By query: the lowest offset that it can still select, or the match at which it stopped. */
+  private final long[] nextOffsets;
+
+  private final int[] remainingBytes;
+  private final boolean[] isUnlabelledOnly;
+  private final boolean[] isStopped;
   private int runningCount;
   private long totalBytes;
 
   /** {@code filterIndex} contains the filter of each of the {@code queries}. */
   FilterScan(FilterIndex filterIndex, List<Query> queries) {
     router = new StreamRouter(filterIndex, queries.stream().map(Query::filter).toList());
-    partitions = queries.stream().map(Partition::new).toArray(Partition[]::new);
-    startOffset = queries.stream().mapToLong(Query::startOffset).min().orElseThrow();
-    runningCount = partitions.length;
+    partitioner = new ResultPartitioner(queries.size(), streamBuffer);
+    nextOffsets = queries.stream().mapToLong(Query::startOffset).toArray();
+    startOffset = Arrays.stream(nextOffsets).min().orElseThrow();
+    remainingBytes = queries.stream().mapToInt(Query::maxBytes).toArray();
+    isUnlabelledOnly = new boolean[queries.size()];
+    for (int query = 0; query < queries.size(); query++) {
+      isUnlabelledOnly[query] = queries.get(query).filter().getMessage().getUnlabelledOnly();
+    }
+    isStopped = new boolean[queries.size()];
+    runningCount = queries.size();
   }
 
   /** Returns a selection for each query. Call it once. */
   List<Selection> scanBatches(List<ResultBatch> batches) {
     long scannedOffset = partitionBatches(batches);
-    return Arrays.stream(partitions)
-        .map(partition -> partition.buildSelection(scannedOffset))
-        .toList();
+    List<Selection> selections = new ArrayList<>(nextOffsets.length);
+    for (FilteredResults results : partitioner.buildResults()) {
+      int query = selections.size();
+      long endOffset = Math.max(nextOffsets[query], isStopped[query] ? 0 : scannedOffset);
+      selections.add(new Selection(results, endOffset, isStopped[query]));
+    }
+    return selections;
   }
 
   /** Returns the offset that the scan has reached. */
@@ -99,34 +95,36 @@ final class FilterScan {
       queriesByEntry[entry] =
           router.findQueries(streamBuffer, streams.copyEntry(entry, streamBuffer, 0));
     }
-    UnpackedBatch unpacked = null;
+    ScannedBatch columns = null;
     long firstOffset = batch.getFirstOffset();
     int row = Math.toIntExact(Math.max(0, startOffset - firstOffset));
     for (; row < rowCount && !isFinished(); row++) {
       for (int query : queriesByEntry[streams.getEntryIndex(row)]) {
-        Partition partition = partitions[query];
-        if (!partition.isStopped && firstOffset + row >= partition.nextOffset) {
-          unpacked = unpacked == null ? new UnpackedBatch(batch) : unpacked;
-          selectRow(partition, unpacked, row);
+        if (isStopped[query] || firstOffset + row < nextOffsets[query]) {
+          continue;
+        }
+        if (columns == null) {
+          columns = new ScannedBatch(batch, events, streams);
+          partitioner.startBatch(columns);
+        }
+        if (!isUnlabelledOnly[query] || !columns.isLabelled(row)) {
+          selectRow(columns, row, query);
         }
       }
     }
     return firstOffset + row;
   }
 
-  private void selectRow(Partition partition, UnpackedBatch batch, int row) {
-    if (partition.isUnlabelledOnly && batch.isLabelled(row)) {
-      return;
-    }
-    if (partition.remainingBytes <= 0) {
-      partition.isStopped = true;
-      partition.nextOffset = batch.firstOffset + row;
+  private void selectRow(ScannedBatch batch, int row, int query) {
+    if (remainingBytes[query] <= 0) {
+      isStopped[query] = true;
+      nextOffsets[query] = batch.firstOffset + row;
       runningCount--;
       return;
     }
-    int rowBytes = partition.builder.addRow(batch, row);
-    partition.remainingBytes -= rowBytes;
-    partition.nextOffset = batch.firstOffset + row + 1;
+    int rowBytes = partitioner.addMatch(batch, row, query);
+    remainingBytes[query] -= rowBytes;
+    nextOffsets[query] = batch.firstOffset + row + 1;
     totalBytes += rowBytes;
   }
 

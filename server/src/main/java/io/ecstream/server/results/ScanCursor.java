@@ -5,6 +5,7 @@ import io.ecstream.server.metadata.SubscriptionFilter;
 /** The progress of one filter through the results, which a {@link ScanScheduler} advances. */
 abstract class ScanCursor {
   final SubscriptionFilter filter;
+  final ReadAhead readAhead = new ReadAhead(Stripe.WHOLE);
 
   /** The owner may change this only while {@code isScanning} is false. */
   long nextOffset;

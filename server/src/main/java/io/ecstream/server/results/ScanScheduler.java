@@ -8,6 +8,7 @@ import io.ecstream.protocol.v1.StreamFilter;
 import io.ecstream.server.runtime.Environment;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +17,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>One <i>periodic</i> scan partitions the new results among all cursors that have caught up.
- *   <li><i>Catch-up</i> scans serve the cursors that are behind, in turn, and each is shared by
- *       those whose offset it covers.
+ *   <li>Two <i>catch-up</i> scans serve the cursors that are behind, and each is shared by those
+ *       whose offset it covers. One starts at the lowest offset, so it collects the other cursors
+ *       on its way, and any number of them catch up in one pass. The other alternates between the
+ *       highest offset, which needs the least work, and the cursor that has waited longest.
  * </ul>
  *
  * <p>A cursor is behind at its start, after it was not ready for a periodic scan, and after a scan
@@ -25,8 +28,23 @@ import org.jspecify.annotations.Nullable;
  * slow cursor neither delays the periodic scan nor makes it longer.
  */
 final class ScanScheduler {
-  private static final int MAX_CATCH_UP_SCANS = 2;
   private static final int MAX_READ_BYTES = 2 << 20;
+  private static final Comparator<ScanCursor> LOWEST_FIRST =
+      Comparator.comparingLong(cursor -> cursor.nextOffset);
+  private static final Comparator<ScanCursor> LONGEST_WAIT_FIRST =
+      Comparator.<ScanCursor>comparingLong(cursor -> cursor.lastScanNanos)
+          .thenComparing(LOWEST_FIRST);
+
+  /** Runs one catch-up scan at a time, for the first cursor by each of its orders in turn. */
+  private static final class CatchUpSlot {
+    final List<Comparator<ScanCursor>> orders;
+    int orderIndex;
+    boolean isRunning;
+
+    CatchUpSlot(List<Comparator<ScanCursor>> orders) {
+      this.orders = orders;
+    }
+  }
 
   private record ScanOutput(FilterIndex index, List<FilterScan.Selection> selections) {}
 
@@ -37,10 +55,13 @@ final class ScanScheduler {
 
   private final Environment environment;
   private final ResultStore store;
+  private final List<CatchUpSlot> slots =
+      List.of(
+          new CatchUpSlot(List.of(LOWEST_FIRST)),
+          new CatchUpSlot(List.of(LOWEST_FIRST.reversed(), LONGEST_WAIT_FIRST)));
   private FilterIndex cachedIndex = new FilterIndex(List.of());
   private long periodicDueNanos = Long.MIN_VALUE;
   private boolean isPeriodicScanRunning;
-  private int catchUpScanCount;
 
   ScanScheduler(Environment environment, ResultStore store) {
     this.environment = environment;
@@ -57,12 +78,14 @@ final class ScanScheduler {
     if (!isPeriodicScanRunning && nowNanos >= periodicDueNanos) {
       startPeriodicScan(cursors, nowNanos);
     }
-    for (int slot = catchUpScanCount; slot < MAX_CATCH_UP_SCANS; slot++) {
-      ScanCursor first = selectCatchUpCursor(cursors);
-      if (first == null) {
-        return;
+    for (CatchUpSlot slot : slots) {
+      if (!slot.isRunning) {
+        ScanCursor first = selectCatchUpCursor(cursors, slot.orders.get(slot.orderIndex));
+        if (first == null) {
+          return;
+        }
+        startCatchUpScan(cursors, slot, first, nowNanos);
       }
-      startCatchUpScan(cursors, first);
     }
   }
 
@@ -126,10 +149,9 @@ final class ScanScheduler {
     return members;
   }
 
-  /**
-   * Returns the cursor that has waited longest, and lets those without results to read catch up.
-   */
-  private @Nullable ScanCursor selectCatchUpCursor(Collection<? extends ScanCursor> cursors) {
+  /** Returns the first waiting cursor. Those without results to read have caught up. */
+  private @Nullable ScanCursor selectCatchUpCursor(
+      Collection<? extends ScanCursor> cursors, Comparator<ScanCursor> order) {
     ScanCursor first = null;
     for (ScanCursor cursor : cursors) {
       if (!isWaiting(cursor)) {
@@ -137,18 +159,18 @@ final class ScanScheduler {
       }
       if (!store.isOffsetReadable(cursor.nextOffset)) {
         cursor.isBehind = false;
-      } else if (first == null
-          || cursor.lastScanNanos < first.lastScanNanos
-          || (cursor.lastScanNanos == first.lastScanNanos
-              && cursor.nextOffset < first.nextOffset)) {
+      } else if (first == null || order.compare(cursor, first) < 0) {
         first = cursor;
       }
     }
     return first;
   }
 
-  private void startCatchUpScan(Collection<? extends ScanCursor> cursors, ScanCursor first) {
-    catchUpScanCount++;
+  private void startCatchUpScan(
+      Collection<? extends ScanCursor> cursors, CatchUpSlot slot, ScanCursor first, long nowNanos) {
+    slot.isRunning = true;
+    slot.orderIndex = (slot.orderIndex + 1) % slot.orders.size();
+    first.readAhead.prefetchResults(store, first.nextOffset, nowNanos);
     first.isScanning = true;
     store.readResults(
         first.nextOffset,
@@ -156,12 +178,24 @@ final class ScanScheduler {
         MAX_READ_BYTES,
         batches -> {
           first.isScanning = false;
-          List<? extends ScanCursor> members =
-              cursors.stream()
-                  .filter(cursor -> isWaiting(cursor) && containsOffset(batches, cursor.nextOffset))
-                  .toList();
-          scanBatches(cursors, members, batches, _ -> catchUpScanCount--);
+          scanBatches(
+              cursors, listCatchUpCursors(cursors, batches), batches, _ -> slot.isRunning = false);
         });
+  }
+
+  /**
+   * Returns the cursors for a catch-up scan of {@code batches}. If more results follow, one in the
+   * second half stays out: a slow first cursor would otherwise hold it at the end of each scan.
+   */
+  private List<? extends ScanCursor> listCatchUpCursors(
+      Collection<? extends ScanCursor> cursors, List<ResultBatch> batches) {
+    boolean hasLaterResults =
+        !batches.isEmpty() && store.isOffsetReadable(ResultStore.getEndOffset(batches.getLast()));
+    List<ResultBatch> startBatches =
+        hasLaterResults ? batches.subList(0, Math.ceilDiv(batches.size(), 2)) : batches;
+    return cursors.stream()
+        .filter(cursor -> isWaiting(cursor) && containsOffset(startBatches, cursor.nextOffset))
+        .toList();
   }
 
   /**

@@ -11,11 +11,9 @@ import org.jspecify.annotations.Nullable;
  * a stream depends on the number of its matches, not on the number of queries. Immutable.
  */
 final class StreamRouter {
-  private static final int[] NO_QUERIES = {};
-
   /**
-   * The queries of one filter that have the same shard count, which is 1 without shards. {@code
-   * next} has those of another count.
+   * The queries of one filter that have the same shard count. {@code next} has those of another
+   * count.
    */
   private static final class ShardTable {
     final int[][] queriesByShard;
@@ -23,23 +21,32 @@ final class StreamRouter {
 
     ShardTable(int shardCount, @Nullable ShardTable next) {
       queriesByShard = new int[shardCount][];
-      Arrays.fill(queriesByShard, NO_QUERIES);
+      Arrays.fill(queriesByShard, NameTable.NO_INDEXES);
       this.next = next;
     }
   }
 
   private final FilterIndex filterIndex;
+
+  /** The queries without shards. */
+  private final int[][] queriesByFilter;
+
   private final @Nullable ShardTable[] tablesByFilter;
 
   /** {@code filters} has the filter of each query, and {@code filterIndex} contains them all. */
   StreamRouter(FilterIndex filterIndex, List<SubscriptionFilter> filters) {
     this.filterIndex = filterIndex;
     tablesByFilter = new ShardTable[filterIndex.getFilterCount()];
+    queriesByFilter = new int[filterIndex.getFilterCount()][];
+    Arrays.fill(queriesByFilter, NameTable.NO_INDEXES);
     for (int query = 0; query < filters.size(); query++) {
       SubscriptionFilter filter = filters.get(query);
-      int[][] queriesByShard = getOrAddTable(filter).queriesByShard;
-      for (int shard : filter.getShardCount() == 0 ? List.of(0) : filter.getShardIndexes()) {
-        queriesByShard[shard] = FilterIndex.joinIndexes(queriesByShard[shard], new int[] {query});
+      int index = filterIndex.getIndex(filter.getMessage());
+      if (filter.getShardCount() == 0) {
+        addQuery(queriesByFilter, index, query);
+      }
+      for (int shard : filter.getShardIndexes()) {
+        addQuery(getOrAddTable(index, filter.getShardCount()).queriesByShard, shard, query);
       }
     }
   }
@@ -49,20 +56,22 @@ final class StreamRouter {
    * possibly with repeats. The caller must not modify them.
    */
   int[] findQueries(byte[] stream, int length) {
-    int[] queries = NO_QUERIES;
+    int[] queries = NameTable.NO_INDEXES;
     for (int index : filterIndex.findMatches(stream, length)) {
+      queries = FilterIndex.joinIndexes(queries, queriesByFilter[index]);
       for (ShardTable table = tablesByFilter[index]; table != null; table = table.next) {
-        int shardCount = table.queriesByShard.length;
-        int shard = shardCount == 1 ? 0 : StreamShards.computeShard(stream, length, shardCount);
+        int shard = StreamShards.computeShard(stream, length, table.queriesByShard.length);
         queries = FilterIndex.joinIndexes(queries, table.queriesByShard[shard]);
       }
     }
     return queries;
   }
 
-  private ShardTable getOrAddTable(SubscriptionFilter filter) {
-    int index = filterIndex.getIndex(filter.getMessage());
-    int shardCount = Math.max(1, filter.getShardCount());
+  private static void addQuery(int[][] queries, int index, int query) {
+    queries[index] = FilterIndex.joinIndexes(queries[index], new int[] {query});
+  }
+
+  private ShardTable getOrAddTable(int index, int shardCount) {
     for (ShardTable table = tablesByFilter[index]; table != null; table = table.next) {
       if (table.queriesByShard.length == shardCount) {
         return table;

@@ -9,6 +9,8 @@ import io.grpc.Status;
  * offset. So a call need not read the micro-batches of the others.
  */
 record Stripe(long index, long count, long width) {
+  static final Stripe WHOLE = new Stripe(0, 1, Long.MAX_VALUE);
+
   static Stripe fromRequest(SubscribeRequest request) {
     long index = Integer.toUnsignedLong(request.getStripeIndex());
     long count = Integer.toUnsignedLong(request.getStripeCount());

@@ -13,11 +13,13 @@ import java.util.stream.Stream;
 
 /** The subscriptions with the highest lag, each with a gauge, and the gauges of shards. */
 final class SubscriptionLags {
-  /** The limit on new subscriptions. Only metadata that 0.2.0 stored can have more. */
+  /** Bounds the series of the metrics, and the size of the status. */
   static final int MAX_LISTED_COUNT = 1024;
 
+  /** An expired subscription has a lag of 0, but must not be left out. */
   private static final Comparator<Subscription> ORDER =
-      Comparator.comparingLong(Subscription::getLag)
+      Comparator.comparing(Subscription::getIsExpired)
+          .thenComparingLong(Subscription::getLag)
           .reversed()
           .thenComparing(Subscription::getName);
 

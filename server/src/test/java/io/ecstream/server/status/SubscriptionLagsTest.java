@@ -3,6 +3,7 @@ package io.ecstream.server.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.protocol.v1.Subscription;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.List;
@@ -39,6 +40,27 @@ class SubscriptionLagsTest {
             "ecstream_subscription_lag_events{subscription=\"orders\"} 7.0",
             "ecstream_shard_lag_events{shard=\"0\",subscription=\"orders\"} 2.0",
             "ecstream_shard_lag_events{shard=\"1\",subscription=\"orders\"} 7.0");
+  }
+
+  @Test
+  void listsAnExpiredSubscriptionBesideMoreLaggingOnesThanFit() {
+    SubscriptionLags lags = new SubscriptionLags(new SimpleMeterRegistry());
+
+    lags.replaceSubscriptions(
+        IntStream.range(0, 4096)
+            .mapToObj(
+                lag ->
+                    Subscription.newBuilder()
+                        .setName("s" + lag)
+                        .setLag(lag)
+                        .setIsExpired(lag == 0)
+                        .build())
+            .toList());
+
+    assertThat(lags.getHighestLags())
+        .hasSize(1024)
+        .map(ClusterStatus.SubscriptionLag::name)
+        .startsWith("s0", "s4095");
   }
 
   @ParameterizedTest
