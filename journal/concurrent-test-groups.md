@@ -67,3 +67,23 @@ In `IsolatedBrokerTest`, a Kafka producer timed out after 60 s while it waited f
   bc607f43 and ee9c7972 restored them. Compare the names of the test methods before and after such a change.
 - Niceness orders only the processes of one login session while Linux's autogroups are on, and each node has a session of its own.
 - `controllersRestartOnFullDisksWithOneSmallLogFile` passes without `takeCompactionLimit`, also at b5c4f279, because its log compresses into the small file. No test covers that method.
+
+## The static analysis beside the tests, and less inlining
+
+All figures are single runs on a busy machine, in CPU seconds. The whole suite was not timed for each change.
+
+| Change | Before | After |
+| --- | --- | --- |
+| The tests wait for a plain build, and the static analysis runs on a copy of the sources beside them | 518 before the first test, in 257 s | 98, in 46 s |
+| `-XX:FreqInlineSize=70` for the test JVMs, as the nodes have. Two simulation classes, with Maven | 144 | 109 |
+| A test broker is formatted in the test's JVM | One JVM start per broker | None |
+
+The optimizing compiler still takes 31 to 48% of the CPU time of a simulation class in a fresh JVM. The rest of that profile is flat: no method has over 1.5%.
+
+| Tried and not kept | Outcome |
+| --- | --- |
+| The serial collector for the simulation | 140 instead of 128 for one class |
+| Also huge pages and compact object headers; and with that, `FreqInlineSize=35` and `InlineSmallCode=1000` | 102 and 94 instead of 109, with settings that no node has |
+| A cheaper idle node | Its profile is flat too. An idle cluster of quick-starting nodes takes 0.25 to 0.6 cores |
+
+**A wrong guess:** that the starts of clusters dominate. A quick-starting cluster takes 33 CPU seconds, so 80 starts would be 7% of 20 minutes on 32 cores. A class-data archive could save a part of that, but needs jars at the start of the class path.
