@@ -31,6 +31,7 @@ final class RunBuilder {
 
   private long closeNanos;
   private long arrivedBytes;
+  private long minIntervalNanos;
   private long uncommittedBytes;
   private boolean wasThrottled;
   private boolean isAwaitingCredit;
@@ -56,6 +57,12 @@ final class RunBuilder {
     credit.setPacedSourceCount(pacer.getPacedSourceCount());
   }
 
+  /** See {@link OutagePacing}. */
+  void setMinInterval(long intervalNanos) {
+    minIntervalNanos = intervalNanos;
+    sizer.setMinInterval(intervalNanos);
+  }
+
   void addRequest(PendingRequest request) {
     queue.addRequest(request);
     arrivedBytes += request.prepared().getPayloadBytes();
@@ -75,7 +82,8 @@ final class RunBuilder {
     }
     pollNanos = nowNanos;
     boolean hasIntervalElapsed =
-        nowNanos - closeNanos >= pacer.getIntervalNanos(isUpdateChainBehind);
+        nowNanos - closeNanos
+            >= Math.max(minIntervalNanos, pacer.getIntervalNanos(isUpdateChainBehind));
     if (queue.findFirst() == null
         || (!hasIntervalElapsed && arrivedBytes < sizer.getFullRunBytes())) {
       return List.of();

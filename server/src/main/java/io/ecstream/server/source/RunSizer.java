@@ -23,6 +23,7 @@ final class RunSizer {
 
   private double recentBytes;
   private double recentEventCount;
+  private double runDurationNanos = RUN_DURATION_NANOS;
   private long updateNanos;
   private long fullRunBytes = MIN_FULL_RUN_BYTES;
 
@@ -32,6 +33,11 @@ final class RunSizer {
 
   long getFullRunBytes() {
     return fullRunBytes;
+  }
+
+  /** A run may also hold what this source commits in {@code intervalNanos}. */
+  void setMinInterval(long intervalNanos) {
+    runDurationNanos = Math.max(RUN_DURATION_NANOS, (double) intervalNanos);
   }
 
   void recordFinishedRequest(int payloadBytes, int eventCount) {
@@ -46,7 +52,7 @@ final class RunSizer {
     recentEventCount *= decay;
     double recentFraction =
         Math.min(
-            RUN_DURATION_NANOS / RATE_TIME_CONSTANT_NANOS, MAX_GROWN_RUN_EVENTS / recentEventCount);
+            runDurationNanos / RATE_TIME_CONSTANT_NANOS, MAX_GROWN_RUN_EVENTS / recentEventCount);
     fullRunBytes =
         Math.clamp((long) (recentFraction * recentBytes), MIN_FULL_RUN_BYTES, MAX_FULL_RUN_BYTES);
   }

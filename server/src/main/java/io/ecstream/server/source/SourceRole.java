@@ -199,6 +199,8 @@ public final class SourceRole implements Role {
     shares.poll(nowNanos);
     indexLimit.poll(nowNanos);
     replicator.poll(nowNanos);
+    runs.setMinInterval(
+        OutagePacing.computeMinIntervalNanos(order.getSpanCount(), limiter.sourceCount()));
     runs.takeRuns(
             order.getNextOffset(), services.getDispatchStages().isUpdateChainBehind(), nowNanos)
         .forEach(packer::packRun);

@@ -48,6 +48,19 @@ final class RunBuilderTest {
   }
 
   @Test
+  void waitsForTheMinimumIntervalOfAnOutage() {
+    builder.setMinInterval(SECOND_NANOS / 10);
+    addRequests("a", 1, 100, 0);
+    assertThat(takeRun()).containsExactly("a");
+
+    addRequests("a", 2, 100, 0);
+    nowNanos += SECOND_NANOS / 10 - 1;
+    assertThat(takeRun()).isEmpty();
+    nowNanos++;
+    assertThat(takeRun()).containsExactly("a", "a");
+  }
+
+  @Test
   void runsGrowAfterManyBytesWereCommitted() {
     int thirdBytes = (int) RunSizer.MIN_FULL_RUN_BYTES / 3;
     for (int step = 0; step < 4; step++) {

@@ -28,6 +28,14 @@ final class RunSizerTest {
   }
 
   @Test
+  void growsWithTheMinimumIntervalOfAnOutage() {
+    sizer.setMinInterval(30 * MILLISECOND_NANOS);
+    commitForTwoSeconds(750, 100);
+
+    assertThat(sizer.getFullRunBytes()).isCloseTo(2_250_000, withinPercentage(1));
+  }
+
+  @Test
   void returnsToTheSmallestSizeWhenCommitsStop() {
     commitForTwoSeconds(6000, 80);
 
