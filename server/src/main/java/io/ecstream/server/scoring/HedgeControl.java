@@ -94,6 +94,13 @@ final class HedgeControl {
     }
   }
 
+  /** Call after a new reply is stored in {@code task}. */
+  void recordReply(BatchTask task, long nowNanos) {
+    if (task.replies.getReplyCount() <= dataPieceCount) {
+      latency.recordNeededReply(task, nowNanos);
+    }
+  }
+
   void recordDecodable(BatchTask task, long nowNanos) {
     latency.recordDecodable(task, nowNanos);
     Attempt attempt = task.getAttempt();
@@ -179,19 +186,22 @@ final class HedgeControl {
   private long computeMinWaitNanos(BatchTask task, long nowNanos) {
     long congestionNanos =
         (long) (MIN_WAIT_ROUND_TRIPS * latency.getLatencyNanos(nowNanos)) - maxDelayNanos;
-    // The estimate changes only with completed work, so it can stay high after an outage.
+    // That estimate changes only with completed work, so it can stay high after an outage.
+    congestionNanos =
+        Math.max(
+            Math.min(congestionNanos, maxDelayNanos << MAX_MIN_WAIT_SHIFT),
+            MIN_WAIT_ROUND_TRIPS * latency.getReplyWaitNanos(nowNanos) - maxDelayNanos);
     if (congestionNanos > SILENCE_TIMEOUT_NANOS && dependsOnSilentPeers(task)) {
       congestionNanos = SILENCE_TIMEOUT_NANOS;
     }
     // The first hedge can precede the suspicion of failed processors, and so use them again.
+    // Without any reply, a saturated link is the more likely cause.
     boolean lacksProcessors =
-        countPossibleReplies(task, task.getAttempt(), nowNanos) < dataPieceCount;
+        task.replies.getReplyCount() > 0
+            && countPossibleReplies(task, task.getAttempt(), nowNanos) < dataPieceCount;
     int immediateCount = IMMEDIATE_ATTEMPT_COUNT + (lacksProcessors ? 1 : 0);
     int shift = Math.min(task.getFailedAttemptCount() + 1 - immediateCount, MAX_MIN_WAIT_SHIFT);
-    return Math.clamp(
-        congestionNanos,
-        shift < 0 ? 0 : maxDelayNanos << shift,
-        maxDelayNanos << MAX_MIN_WAIT_SHIFT);
+    return Math.max(congestionNanos, shift < 0 ? 0 : maxDelayNanos << shift);
   }
 
   /**

@@ -145,6 +145,7 @@ final class InputRouter {
       return false;
     }
     attempt.hasReplies |= attempt.dispatchId == replies.getDispatchId();
+    hedgeControl.recordReply(task, nowNanos);
     queueIfDecodable(task, nowNanos);
     return true;
   }

@@ -8,11 +8,19 @@ final class LatencyEstimator {
   /** Keeps one outlier, as after a pause, from delaying the next hedge beyond the limit of P8. */
   private static final double MAX_SAMPLE_EXCESS_NANOS = 500e6;
 
+  /** A reply's wait counts for as long as it lasted, up to this time. */
+  private static final long MAX_REPLY_SAMPLE_LIFETIME_NANOS = 400_000_000;
+
   private final long minPeakNanos;
   private double roundTripNanos = 1e6;
   private double manifestLatencyNanos;
   private double peakNanos;
   private long peakTimeNanos;
+
+  /** The longest recent wait for a needed reply, which counts until {@code replySampleEndNanos}. */
+  private long replyWaitNanos;
+
+  private long replySampleEndNanos;
 
   /**
    * {@code minPeakNanos} is the initial estimate, and the smallest sample that shows congestion.
@@ -21,6 +29,7 @@ final class LatencyEstimator {
     this.minPeakNanos = minPeakNanos;
     manifestLatencyNanos = (double) minPeakNanos;
     peakTimeNanos = nowNanos;
+    replySampleEndNanos = nowNanos;
   }
 
   /** Returns the smoothed time from sending a model to the k-th reply. */
@@ -36,6 +45,15 @@ final class LatencyEstimator {
     return Math.max(manifestLatencyNanos + roundTripNanos, getPeakNanos(nowNanos));
   }
 
+  /**
+   * Returns the longest recent wait for a needed reply, or 0 once those have stopped arriving. A
+   * saturated link delivers late replies long before it completes a micro-batch, whereas failed
+   * nodes send none (journal/hedge-bursts.md).
+   */
+  long getReplyWaitNanos(long nowNanos) {
+    return nowNanos - replySampleEndNanos < 0 ? replyWaitNanos : 0;
+  }
+
   void recordManifest(BatchTask task, String holderId, long nowNanos) {
     Attempt attempt = task.findAttempt();
     // If an earlier attempt has answered, the time since the hedge would hide the congestion.
@@ -48,14 +66,24 @@ final class LatencyEstimator {
     manifestLatencyNanos = addSample(manifestLatencyNanos, waitNanos, nowNanos);
   }
 
+  /** Call for each of the first k replies to a micro-batch. */
+  void recordNeededReply(BatchTask task, long nowNanos) {
+    long waitNanos = computeReplyWaitNanos(task, nowNanos);
+    if (waitNanos >= getReplyWaitNanos(nowNanos)) {
+      replyWaitNanos = waitNanos;
+      replySampleEndNanos = nowNanos + Math.min(waitNanos, MAX_REPLY_SAMPLE_LIFETIME_NANOS);
+    }
+  }
+
   void recordDecodable(BatchTask task, long nowNanos) {
-    // An earlier attempt's round trip excludes the wait for the update chain, which is no
-    // congestion.
-    long waitNanos =
-        task.getAttempt().hasReplies
-            ? task.getWaitNanos(nowNanos)
-            : task.times.getModelAgeNanos(nowNanos);
-    roundTripNanos = addSample(roundTripNanos, waitNanos, nowNanos);
+    roundTripNanos = addSample(roundTripNanos, computeReplyWaitNanos(task, nowNanos), nowNanos);
+  }
+
+  /** An earlier attempt's round trip excludes the wait for the update chain, which is no congestion. */
+  private static long computeReplyWaitNanos(BatchTask task, long nowNanos) {
+    return task.getAttempt().hasReplies
+        ? task.getWaitNanos(nowNanos)
+        : task.times.getModelAgeNanos(nowNanos);
   }
 
   private double addSample(double meanNanos, long waitNanos, long nowNanos) {

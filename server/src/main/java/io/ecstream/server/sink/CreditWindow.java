@@ -190,10 +190,13 @@ final class CreditWindow {
     double decrease =
         (double) scoredCount
             * (followsOutage ? DECREASE_PER_EVENT_AFTER_OUTAGE : DECREASE_PER_EVENT);
+    // After its start or a pause, this sink measures no rate until the missed commits are scored.
+    double backlogMarginCount =
+        followsOutage ? DECREASE_PER_EVENT_AFTER_OUTAGE * (double) unscoredCount : 0;
     limitCount =
         isSuspended || wasSuspended
             ? maxCount
-            : Math.clamp(limitCount - decrease, computeTargetCount(), maxCount);
+            : Math.clamp(limitCount - decrease, computeTargetCount(), maxCount + backlogMarginCount);
   }
 
   private void updateRates(long scoredCount, long nowNanos) {

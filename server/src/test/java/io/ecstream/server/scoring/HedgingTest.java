@@ -105,6 +105,20 @@ class HedgingTest {
   }
 
   @Test
+  void hedgesOnlyOnceLateRepliesHaveStoppedArriving() {
+    Dispatch dispatch = dispatchOneBatch();
+    sink.sendManifests(dispatch);
+    sink.runFor(1);
+    sink.pauseFor(2000);
+
+    sink.sendReplies(dispatch, 0, 0);
+    sink.runFor(300);
+
+    assertThat(takeAllDispatches()).isEmpty();
+    assertThat(sink.awaitDispatch(FIRST_HOLDER, 150).batches()).isEqualTo(dispatch.batches());
+  }
+
+  @Test
   void forgetsTheExpiredDispatchesOfAMicroBatchThatWaitsForItsModel() {
     Dispatch lostDispatch = dispatchOneBatch();
     sink.commitBatch(SECOND_HOLDER);

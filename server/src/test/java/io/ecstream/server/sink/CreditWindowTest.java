@@ -164,6 +164,19 @@ final class CreditWindowTest {
   }
 
   @Test
+  void aSinkThatStartsDuringAnOutageDoesNotDelayProducersWhileTheBacklogDrains() {
+    endOffset = 20_000 * capacityPerMilli;
+    offeredCount = endOffset;
+    offeredPerMilli = 500;
+    refillMillis = 30;
+    runFor(500);
+
+    runFor(10_000);
+
+    assertThat(maxWaitingCount).isZero();
+  }
+
+  @Test
   @ExpectedFailure("producers wait until a pause of scoring counts as an outage")
   void theStartOfAnOutageDoesNotDelayProducers() {
     offeredPerMilli = 800;
