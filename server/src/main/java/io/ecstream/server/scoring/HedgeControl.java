@@ -35,6 +35,7 @@ final class HedgeControl {
   private static final int MAX_FOLLOWING_BATCHES = 64;
   private static final int MAX_FOLLOWING_BYTES = 1500 << 10;
   private static final int ROUND_TRIPS_PER_DELAY = 8;
+  private static final int MANIFEST_LATENCIES_PER_DELAY = 4;
   private static final int MIN_WAIT_ROUND_TRIPS = 3;
 
   /** The dispatch and one hedge by each sink. More would flood a link that has just saturated. */
@@ -173,7 +174,10 @@ final class HedgeControl {
 
   long computeDelayNanos() {
     return Math.clamp(
-        (long) (ROUND_TRIPS_PER_DELAY * latency.getRoundTripNanos()),
+        (long)
+            Math.max(
+                ROUND_TRIPS_PER_DELAY * latency.getRoundTripNanos(),
+                MANIFEST_LATENCIES_PER_DELAY * latency.getManifestLatencyNanos()),
         maxDelayNanos / 5,
         maxDelayNanos);
   }

@@ -37,6 +37,11 @@ final class LatencyEstimator {
     return roundTripNanos;
   }
 
+  /** Returns the smoothed time from a dispatch to its manifest. */
+  double getManifestLatencyNanos() {
+    return manifestLatencyNanos;
+  }
+
   /**
    * Returns the smoothed time from a dispatch to the k-th reply, or the decayed largest sample: the
    * samples of a fast holder must not hide those of a congested one.
