@@ -56,7 +56,7 @@ public final class OverloadRun {
     Sender(ClientConfig config, int index) throws InterruptedException {
       this.index = index;
       requestEvents = index == PRODUCER_COUNT ? 1 : REQUEST_EVENTS;
-      ProducerOptions options = ProducerOptions.DEFAULTS.withPreferredSourceIndex(index % 2);
+      ProducerOptions options = ProducerOptions.DEFAULTS.withPreferredSourceIndex(index);
       producer = Producer.open(config, "producer-" + index, options);
     }
 

@@ -163,6 +163,11 @@ final class RunBuilder {
     sizer.recordFinishedRequest(payloadBytes, request.getRange().getEventCount());
   }
 
+  /** Returns whether the last run has left requests waiting for scoring credit. */
+  boolean isAwaitingCredit() {
+    return isAwaitingCredit;
+  }
+
   int countWaitingCalls() {
     return queue.countWaitingCalls();
   }

@@ -92,7 +92,12 @@ final class RunCommitter {
     maxBatchEvents = config.job().getBatchEventLimit();
   }
 
-  void commitRun(PackedRun packed, Consumer<RunOutcome> completion) {
+  /**
+   * While {@code isThrottled}, the run is dispatched only after its commit. A flood's pieces would
+   * otherwise queue before the commit, where the credit does not limit them, and delay the
+   * acknowledgements until producers hedge (journal/bug-early-dispatch-under-overload.md).
+   */
+  void commitRun(PackedRun packed, boolean isThrottled, Consumer<RunOutcome> completion) {
     List<PendingRequest> requests = packed.requests();
     long startNanos = environment.getNanoTime();
     int sampleCount = Math.min(requests.size(), MAX_TIMED_REQUESTS);
@@ -110,7 +115,7 @@ final class RunCommitter {
               proposeReadyRuns();
             });
     // Another first holder would not know of the early dispatch, and would repeat it.
-    if (pending.wasSentTo(CopyCandidates.LOCAL_INDEX)) {
+    if (!isThrottled && pending.wasSentTo(CopyCandidates.LOCAL_INDEX)) {
       dispatchEarly(run, pending);
     }
   }

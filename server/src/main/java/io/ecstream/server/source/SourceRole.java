@@ -331,6 +331,7 @@ public final class SourceRole implements Role {
     prober.recordRunStart();
     committer.commitRun(
         run,
+        runs.isAwaitingCredit(),
         end -> {
           prober.recordRunEnd();
           int committedCount = answerRequests(requests, end.outcome());
