@@ -75,9 +75,11 @@ final class FloodTest {
   }
 
   @Test
-  @ExpectedFailure("a flood delays a quiet producer in its first seconds")
+  @ExpectedFailure(
+      value = "in 1 seed of 20, a flood delays a quiet producer in its first seconds",
+      isDeterministic = false)
   void quietProducerKeepsItsLatencyFromTheStartOfAFlood() {
-    for (long seed = 1; seed <= 10; seed++) {
+    for (long seed = 1; seed <= 20; seed++) {
       FloodedCluster run = startFloodOfTheReplyLink(seed);
 
       assertThat(run.maxResultNanos).as("seed %d", seed).isBetween(1L, 200_000_000L);
