@@ -5,7 +5,7 @@
 `FloodTest` lowers the capacity of the replies' link to a fifth of the load. In about 1 seed of 10, the quiet producer's results still took 1.4 to 3 s after 3 s, against a limit of 200 ms.
 A trace showed an output of 1,000 events/s for those 3 s, on a link that carries 4,000. Three quarters of the link carried repeated replies (P9).
 
-1. The latency estimate took a sample only at a micro-batch's k-th reply. The first came after 300 ms, and by then the two sinks had hedged 130 micro-batches about 800 times.
+1. The latency estimate took a sample only at a micro-batch's k-th reply. None came in the first 150 ms, in which the two sinks hedged 140 micro-batches about 560 times.
 2. Those repeats queued for longer than 1.6 s, which was the longest wait before a hedge. So the micro-batches behind them were hedged too, and kept the queue that long.
 
 `CongestionTest` with `lookahead` and 2.5 MB/s for manifests had the same burst. The hedge delay was 10 ms, because it followed only the round trip to the processors, while the manifests took 7 to 28 ms.
@@ -26,7 +26,7 @@ The quiet producer's worst latency in ms, in the first 3 s and in the following 
 
 The latest sample was the wrong one: connections share the link, so a short message overtakes a long one, and one prompt reply released all the waiting hedges.
 
-The hedge delay is now also at least four times the manifests' latency, within `hedge.max_delay_ms`. That row of `CongestionTest` then has no hedge at 2.45, 2.5 and 2.55 MB/s, where it had 800 hedged micro-batches and no margin.
+The hedge delay is now also at least four times the manifests' latency, within `hedge.max_delay_ms`. That row of `CongestionTest` then has no hedge at 2.45, 2.5 and 2.55 MB/s, where it had about 700 hedged micro-batches and no margin.
 
 With all of this, a quiet producer stays within 200 ms from the start of a flood in 38 of 40 seeds. The other two have 256 and 266 ms.
 

@@ -84,7 +84,9 @@ final class LatencyEstimator {
     roundTripNanos = addSample(roundTripNanos, computeReplyWaitNanos(task, nowNanos), nowNanos);
   }
 
-  /** An earlier attempt's round trip excludes the wait for the update chain, which is no congestion. */
+  /**
+   * An earlier attempt's round trip excludes the wait for the update chain, which is no congestion.
+   */
   private static long computeReplyWaitNanos(BatchTask task, long nowNanos) {
     return task.getAttempt().hasReplies
         ? task.getWaitNanos(nowNanos)

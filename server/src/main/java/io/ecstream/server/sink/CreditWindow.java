@@ -196,7 +196,8 @@ final class CreditWindow {
     limitCount =
         isSuspended || wasSuspended
             ? maxCount
-            : Math.clamp(limitCount - decrease, computeTargetCount(), maxCount + backlogMarginCount);
+            : Math.clamp(
+                limitCount - decrease, computeTargetCount(), maxCount + backlogMarginCount);
   }
 
   private void updateRates(long scoredCount, long nowNanos) {
