@@ -6,8 +6,13 @@ import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.EventView;
 import io.ecstream.verify.workload.SyntheticData;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.utils.Utils;
 
@@ -16,6 +21,7 @@ final class EventPool {
   private static final int ROW_COUNT = 200_000;
   static final int PARTITION_COUNT =
       Integer.parseInt(System.getenv().getOrDefault("PARTITION_COUNT", "8"));
+  static final List<Integer> ALL_PARTITIONS = IntStream.range(0, PARTITION_COUNT).boxed().toList();
   private static final int FEATURE_COUNT = 40;
 
   final Job job;
@@ -70,12 +76,28 @@ final class EventPool {
     return partitions[getRow(id)];
   }
 
-  PartitionIds listIds(int partition) {
+  PartitionIds listIds(List<Integer> selected) {
     return new PartitionIds(
-        IntStream.range(0, ROW_COUNT).filter(row -> partitions[row] == partition).toArray());
+        IntStream.range(0, ROW_COUNT).filter(row -> selected.contains(getPartition(row))).toArray());
   }
 
-  /** The ascending ids of one partition. Not thread-safe. */
+  /** Splits {@code selected} into at most {@code groupCount} groups with similar event counts. */
+  List<List<Integer>> groupPartitions(List<Integer> selected, int groupCount) {
+    int[] rowCounts = new int[PARTITION_COUNT];
+    IntStream.range(0, ROW_COUNT).forEach(row -> rowCounts[getPartition(row)]++);
+    List<List<Integer>> groups =
+        Stream.<List<Integer>>generate(ArrayList::new)
+            .limit(Math.min(groupCount, selected.size()))
+            .toList();
+    Comparator<List<Integer>> byRowCount =
+        Comparator.comparingInt(group -> group.stream().mapToInt(index -> rowCounts[index]).sum());
+    selected.stream()
+        .sorted(Comparator.comparingInt(partition -> -rowCounts[partition]))
+        .forEachOrdered(partition -> Collections.min(groups, byRowCount).add(partition));
+    return groups;
+  }
+
+  /** The ascending ids of some partitions. Not thread-safe. */
   static final class PartitionIds {
     private final int[] rows;
     private int nextIndex;

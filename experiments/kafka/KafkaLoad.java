@@ -1,15 +1,16 @@
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import io.ecstream.config.JobFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executors;
+import java.util.concurrent.TimeoutException;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -17,6 +18,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
@@ -24,7 +26,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 /** The plain Kafka clients of the measurements. */
 final class KafkaLoad {
   static final String BROKER = System.getenv("BROKER");
-  private static final int LABEL_PERCENT = 2;
+  static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   static void main(String[] arguments) throws Exception {
     String name = arguments[1];
@@ -33,36 +35,16 @@ final class KafkaLoad {
           Files.writeString(
               Path.of(name), JobFile.format(EventPool.createJob(arguments[2])));
       case "create" -> createTopics(name.split(","), Integer.parseInt(arguments[2]));
-      case "delete" -> {
-        try (Admin admin = Admin.create(Map.of("bootstrap.servers", BROKER))) {
-          admin.deleteTopics(List.of(name.split(","))).all().get();
-        }
-      }
-      case "offsets" -> checkOffsets(name);
+      case "await" -> awaitTopics(List.of(name.split(",")), Integer.parseInt(arguments[2]));
       case "consume" -> consumeRecords(name, Integer.parseInt(arguments[2]));
       case "events" -> {
         EventPool pool = new EventPool(arguments[3], Integer.parseInt(arguments[4]));
         produceRecords(Integer.parseInt(arguments[2]), id -> pool.createRecord(name, id));
       }
-      case "fill" ->
-          fillPartitions(
-              new EventPool(name, LABEL_PERCENT),
-              arguments[2],
-              Long.parseLong(arguments[3]),
-              parsePartitions(arguments[4]));
       case "latency" ->
-          new LatencyRun(
-                  new EventPool(name, LABEL_PERCENT),
-                  Integer.parseInt(arguments[4]),
-                  Integer.parseInt(arguments[5]))
-              .measureLatency(arguments[2], arguments[3], parsePartitions(arguments[6]));
-      case "check" ->
-          new PredictionCheck(new EventPool(name, LABEL_PERCENT))
-              .checkResults(Path.of(arguments[2]));
-      case "labels" ->
-          produceRecords(
-              Integer.parseInt(arguments[2]),
-              id -> createRecord(name, "" + id, "{\"event_id\":" + id + ",\"label\":1}"));
+          LatencyRun.measureLatency(name, List.of(arguments).subList(2, arguments.length));
+      case "join" ->
+          JoinRun.measureJoin(name, List.of(arguments).subList(2, arguments.length));
       case "results" -> {
         var records =
             IntStream.range(0, 1000)
@@ -74,42 +56,42 @@ final class KafkaLoad {
     }
   }
 
-  private static int[] parsePartitions(String list) {
-    return Arrays.stream(list.split(",")).mapToInt(Integer::parseInt).toArray();
-  }
-
-  private static void createTopics(String[] names, int partitionCount) throws Exception {
+  /** Waits for the BROKER_COUNT brokers. A partition has REPLICA_COUNT replicas. */
+  static void createTopics(String[] names, int partitionCount) throws Exception {
+    int brokerCount = Integer.parseInt(System.getenv().getOrDefault("BROKER_COUNT", "1"));
+    int replicaCount = Integer.parseInt(System.getenv().getOrDefault("REPLICA_COUNT", "1"));
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", BROKER))) {
+      while (admin.describeCluster().nodes().get().size() < brokerCount) {
+        Thread.sleep(POLL_INTERVAL);
+      }
       // Spreads the partitions of each shard over the brokers, whose ids start at 1.
-      int brokerCount = admin.describeCluster().nodes().get().size();
       Map<Integer, List<Integer>> replicas = new HashMap<>();
       for (int partition = 0; partition < partitionCount; partition++) {
-        replicas.put(partition, List.of(1 + (partition + partition / 8) % brokerCount));
+        int firstIndex = partition + partition / 8;
+        replicas.put(
+            partition,
+            IntStream.range(firstIndex, firstIndex + replicaCount)
+                .mapToObj(index -> 1 + index % brokerCount)
+                .toList());
       }
       var topics = Arrays.stream(names).map(name -> new NewTopic(name, replicas)).toList();
       admin.createTopics(topics).all().get();
     }
   }
 
-  /** Writes those ids below {@code count} that belong to {@code partitions}, in order. */
-  private static void fillPartitions(EventPool pool, String topic, long count, int[] partitions) {
-    try (var executor = Executors.newCachedThreadPool()) {
-      for (int partition : partitions) {
-        executor.execute(
-            () -> {
-              EventPool.PartitionIds ids = pool.listIds(partition);
-              try (var producer = createProducer()) {
-                for (long id = ids.takeId(); id < count; id = ids.takeId()) {
-                  producer.send(pool.createRecord(topic, id));
-                }
-              }
-            });
+  private static void awaitTopics(List<String> names, int timeoutSeconds) throws Exception {
+    Instant deadline = Instant.now().plusSeconds(timeoutSeconds);
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", BROKER))) {
+      while (!admin.listTopics().names().get().containsAll(names)) {
+        if (Instant.now().isAfter(deadline)) {
+          throw new TimeoutException("no topics %s after %d s".formatted(names, timeoutSeconds));
+        }
+        Thread.sleep(POLL_INTERVAL);
       }
     }
   }
 
-  private static ProducerRecord<byte[], byte[]> createRecord(
-      String topic, String key, String value) {
+  static ProducerRecord<byte[], byte[]> createRecord(String topic, String key, String value) {
     return new ProducerRecord<>(topic, key.getBytes(UTF_8), value.getBytes(UTF_8));
   }
 
@@ -133,22 +115,28 @@ final class KafkaLoad {
     printRate("producer, " + createRecord.apply(0).value().length + " bytes", count, startNanos);
   }
 
-  private static void consumeRecords(String topic, int count) {
+  /** Returns a consumer that starts at the first record of {@code partitions}. */
+  static KafkaConsumer<byte[], byte[]> createConsumer(
+      String topic, List<Integer> partitions, IsolationLevel isolation) {
     Map<String, Object> settings =
         Map.of(
             "bootstrap.servers", BROKER,
+            "isolation.level", isolation.toString(),
             "max.poll.records", 10_000,
             "max.partition.fetch.bytes", 8 << 20,
             "fetch.max.bytes", 8 << 20,
             "receive.buffer.bytes", -1,
             "auto.offset.reset", "earliest");
+    var consumer =
+        new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    consumer.assign(partitions.stream().map(index -> new TopicPartition(topic, index)).toList());
+    return consumer;
+  }
+
+  private static void consumeRecords(String topic, int count) {
     long startNanos = System.nanoTime();
     try (var consumer =
-        new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
-      consumer.assign(
-          consumer.partitionsFor(topic).stream()
-              .map(info -> new TopicPartition(topic, info.partition()))
-              .toList());
+        createConsumer(topic, EventPool.ALL_PARTITIONS, IsolationLevel.READ_UNCOMMITTED)) {
       for (int readCount = 0; readCount < count; ) {
         readCount += consumer.poll(Duration.ofSeconds(1)).count();
       }
@@ -156,38 +144,14 @@ final class KafkaLoad {
     }
   }
 
-  /** Prints whether a topic has each result once, and each partition's in ascending order. */
-  private static void checkOffsets(String topic) {
-    Map<String, Object> settings =
-        Map.of(
-            "bootstrap.servers", BROKER,
-            "isolation.level", "read_committed",
-            "max.poll.records", 10_000,
-            "auto.offset.reset", "earliest");
-    BitSet offsets = new BitSet();
-    int unorderedCount = 0;
-    try (var consumer =
-        new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
-      var partitions =
-          consumer.partitionsFor(topic).stream()
-              .map(info -> new TopicPartition(topic, info.partition()))
-              .toList();
-      int[] nextOffsets = new int[partitions.size()];
-      consumer.assign(partitions);
-      var ends = consumer.endOffsets(partitions);
-      while (partitions.stream().anyMatch(each -> consumer.position(each) < ends.get(each))) {
-        for (var record : consumer.poll(Duration.ofMillis(100))) {
-          String json = new String(record.value(), UTF_8);
-          int offset = Integer.parseInt(json, json.indexOf(':') + 1, json.indexOf(','), 10);
-          unorderedCount += offset < nextOffsets[record.partition()] ? 1 : 0;
-          nextOffsets[record.partition()] = offset + 1;
-          offsets.set(offset);
-        }
-      }
-    }
-    System.out.printf(
-        "%,d distinct offsets below %,d, %d repeated or out of order%n",
-        offsets.cardinality(), offsets.length(), unorderedCount);
+  /** Returns the number that follows {@code name} in {@code json}, or NaN for null. */
+  static double parseField(String json, String name) {
+    int startIndex = json.indexOf(name) + name.length();
+    int commaIndex = json.indexOf(',', startIndex);
+    int endIndex = commaIndex < 0 ? json.length() - 1 : commaIndex;
+    return json.charAt(startIndex) == 'n'
+        ? Double.NaN
+        : JavaDoubleParser.parseDouble(json, startIndex, endIndex - startIndex);
   }
 
   private static void printRate(String client, int count, long startNanos) {

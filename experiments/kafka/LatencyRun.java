@@ -1,194 +1,189 @@
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
-import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
+import io.ecstream.client.ResultColumns;
+import io.ecstream.client.Subscriber;
+import io.ecstream.config.ClusterConfigFile;
+import io.ecstream.launcher.ClientConfigs;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
-import org.HdrHistogram.Histogram;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.IsolationLevel;
 
 /**
- * Writes events at a fixed rate, and times each from its scheduled send to the read_committed
- * receipt of its result. The rate rises linearly during the warm-up, which is not reported.
- *
- * <p>A key has the same partition in both topics. So several processes can each take some
- * partitions, and need no common clock. A result is wrong unless it has the id, key and label of
- * its partition's next event; {@link PredictionCheck} prints the expected digests.
+ * Writes the events of some partitions on a {@link Schedule}, whatever the results do, and times
+ * each from its scheduled send. Several processes therefore need no common clock.
  */
 final class LatencyRun {
-  private static final int WARM_UP_SECONDS = 20;
+  private static final int LABEL_PERCENT = 2;
   private static final int DRAIN_SECONDS = 20;
+  private static final int PRODUCER_COUNT = 8;
+  private static final int CONSUMER_COUNT = 4;
+  private static final int ACKNOWLEDGEMENT_SAMPLE_INTERVAL = 16;
 
   private final EventPool pool;
-  private final int rate;
-  private final long warmUpCount;
-  private final long eventCount;
-  private final Histogram latencyMicros = new Histogram(3);
-  private final long[] maxMicrosBySecond;
-  private long startNanos;
-  private long totalResultCount;
-  private long totalWrongCount;
-  private long totalMissingCount;
-  private long digestSum;
+  private final List<Integer> partitions;
+  private final PredictionCheck check;
+  private final Schedule schedule;
+  private final long deadlineNanos;
+  private final Latencies appended;
+  private final Latencies scored;
+  private final ResultReader uncommitted;
+  private final ResultReader committed;
 
-  /** {@code rate} is that of all partitions together. */
-  LatencyRun(EventPool pool, int rate, int seconds) {
+  private LatencyRun(EventPool pool, List<Integer> partitions, List<String> steps) {
     this.pool = pool;
-    this.rate = rate;
-    this.warmUpCount = (long) rate * WARM_UP_SECONDS / 2;
-    this.eventCount = warmUpCount + (long) rate * seconds;
-    this.maxMicrosBySecond = new long[seconds];
+    this.partitions = partitions;
+    this.check = new PredictionCheck(pool);
+    System.gc();
+    this.schedule = new Schedule(steps);
+    this.deadlineNanos = schedule.getStartNanos(schedule.getSecondCount() + DRAIN_SECONDS);
+    this.appended = new Latencies(schedule);
+    this.scored = new Latencies(schedule);
+    this.uncommitted = new ResultReader(pool, schedule, IsolationLevel.READ_UNCOMMITTED);
+    this.committed = new ResultReader(pool, schedule, IsolationLevel.READ_COMMITTED);
   }
 
-  void measureLatency(String eventsTopic, String resultsTopic, int[] partitions)
+  /**
+   * {@code arguments} are the cluster's configuration file, this process's index, the count of such
+   * processes, the imports' and the exports' HTTP addresses, and the steps.
+   */
+  static void measureLatency(String dataName, List<String> arguments) throws Exception {
+    EventPool pool = new EventPool(dataName, LABEL_PERCENT);
+    var config = ClientConfigs.create(ClusterConfigFile.read(Path.of(arguments.get(0))));
+    int index = Integer.parseInt(arguments.get(1));
+    List<Integer> partitions =
+        pool.groupPartitions(EventPool.ALL_PARTITIONS, Integer.parseInt(arguments.get(2)))
+            .get(index);
+    List<String> imports = List.of(arguments.get(3).split(","));
+    List<String> exports = List.of(arguments.get(4).split(","));
+    for (List<String> addresses : List.of(imports, exports)) {
+      ConnectorMetrics.waitUntil(
+          addresses, sums -> sums.getValue("processes") == addresses.size() * addresses.size());
+    }
+    try (Subscriber subscriber = Subscriber.open(config, "check-" + index)) {
+      LatencyRun run = new LatencyRun(pool, partitions, arguments.subList(5, arguments.size()));
+      run.printLatencies(run.runLoad(subscriber, imports, exports));
+      run.verifyResults();
+    }
+  }
+
+  /** Returns the connectors' stages in each step. */
+  private List<String> runLoad(Subscriber subscriber, List<String> imports, List<String> exports)
       throws InterruptedException {
-    System.gc();
-    long startSeconds = Long.parseLong(System.getenv().getOrDefault("START_EPOCH_SECONDS", "0"));
-    Thread.sleep(Duration.between(Instant.now(), Instant.ofEpochSecond(startSeconds)));
-    System.out.println("started at " + Instant.now());
-    startNanos = System.nanoTime();
+    List<String> stages = new ArrayList<>();
     try (var executor = Executors.newCachedThreadPool()) {
-      executor.execute(() -> probeTopic(new TopicPartition(eventsTopic, partitions[0])));
-      executor.execute(() -> probeTopic(new TopicPartition(resultsTopic, partitions[0])));
-      for (int partition : partitions) {
-        executor.execute(() -> receiveResults(new TopicPartition(resultsTopic, partition)));
-        executor.execute(() -> sendEvents(eventsTopic, partition));
+      executor.execute(() -> readSubscription(subscriber));
+      for (List<Integer> group : pool.groupPartitions(partitions, CONSUMER_COUNT)) {
+        executor.execute(() -> uncommitted.readResults(group, deadlineNanos));
+        executor.execute(() -> committed.readResults(group, deadlineNanos));
+      }
+      for (List<Integer> group : pool.groupPartitions(partitions, PRODUCER_COUNT)) {
+        executor.execute(() -> sendEvents(group));
+      }
+      for (Schedule.Step step : schedule.steps) {
+        sleepUntil(step.firstSecond());
+        var importStart = ConnectorMetrics.fetchMetrics(imports);
+        var exportStart = ConnectorMetrics.fetchMetrics(exports);
+        sleepUntil(step.endSecond());
+        int seconds = step.endSecond() - step.firstSecond();
+        stages.add(
+            "import %s; export %s"
+                .formatted(
+                    ConnectorMetrics.fetchMetrics(imports)
+                        .formatStages(importStart, seconds, "fetch", "decode", "check", "commit"),
+                    ConnectorMetrics.fetchMetrics(exports)
+                        .formatStages(exportStart, seconds, "write", "commit")));
       }
     }
-    System.out.printf(
-        "%,d results, %,d wrong, %,d missing, digest %016x%n",
-        totalResultCount, totalWrongCount, totalMissingCount, digestSum);
-    System.out.print("maximum of each second, ms:");
-    Arrays.stream(maxMicrosBySecond).forEach(micros -> System.out.print(" " + micros / 1000));
-    System.out.println();
-    for (double percent : new double[] {50, 99, 99.9, 100}) {
-      System.out.printf("p%s %d ms; ", percent, latencyMicros.getValueAtPercentile(percent) / 1000);
-    }
-    System.out.println();
+    return stages;
   }
 
-  private long getScheduledNanos(long id) {
-    double seconds =
-        id < warmUpCount
-            ? WARM_UP_SECONDS * Math.sqrt((double) id / warmUpCount)
-            : WARM_UP_SECONDS + (double) (id - warmUpCount) / rate;
-    return startNanos + (long) (seconds * 1e9);
+  private void sleepUntil(int second) throws InterruptedException {
+    Thread.sleep(Duration.ofNanos(schedule.getStartNanos(second) - System.nanoTime()));
   }
 
-  private void sendEvents(String topic, int partition) {
-    EventPool.PartitionIds ids = pool.listIds(partition);
+  private void sendEvents(List<Integer> group) {
+    EventPool.PartitionIds ids = pool.listIds(group);
+    Latencies.Recorder recorder = appended.createRecorder();
     long nowNanos = System.nanoTime();
     try (var producer = KafkaLoad.createProducer()) {
-      for (long id = ids.takeId(); id < eventCount; id = ids.takeId()) {
-        while (getScheduledNanos(id) > nowNanos) {
-          LockSupport.parkNanos(Math.max(getScheduledNanos(id) - System.nanoTime(), 0) + 500_000);
+      for (long id = ids.takeId(); id < schedule.getEventCount(); id = ids.takeId()) {
+        long sendNanos = schedule.computeSendNanos(id, schedule.findSecond(id));
+        while (sendNanos > nowNanos) {
+          LockSupport.parkNanos(Math.max(sendNanos - System.nanoTime(), 0) + 500_000);
           nowNanos = System.nanoTime();
         }
-        producer.send(pool.createRecord(topic, id));
+        long sentId = id;
+        producer.send(
+            pool.createRecord("events", id),
+            id % ACKNOWLEDGEMENT_SAMPLE_INTERVAL == 0
+                ? (_, _) -> recorder.recordArrival(sentId, System.nanoTime())
+                : null);
       }
     }
   }
 
-  private void receiveResults(TopicPartition partition) {
-    Map<String, Object> settings =
-        Map.of(
-            "bootstrap.servers", KafkaLoad.BROKER,
-            "isolation.level", "read_committed",
-            "max.poll.records", 10_000,
-            "max.partition.fetch.bytes", 8 << 20,
-            "receive.buffer.bytes", -1,
-            "auto.offset.reset", "earliest");
-    EventPool.PartitionIds ids = pool.listIds(partition.partition());
-    Histogram histogram = new Histogram(3);
-    long[] maxMicros = new long[maxMicrosBySecond.length];
-    long deadlineNanos = getScheduledNanos(eventCount) + DRAIN_SECONDS * 1_000_000_000L;
-    long id = ids.takeId();
-    long resultCount = 0;
-    long wrongCount = 0;
-    long digest = 0;
-    try (var consumer =
-        new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
-      consumer.assign(List.of(partition));
-      while (id < eventCount && System.nanoTime() < deadlineNanos) {
-        var records = consumer.poll(Duration.ofMillis(100));
+  /** Checks on another thread, so that the check does not count as latency. */
+  private void readSubscription(Subscriber subscriber) {
+    Latencies.Recorder recorder = scored.createRecorder();
+    boolean[] isOwnPartition = new boolean[EventPool.PARTITION_COUNT];
+    partitions.forEach(partition -> isOwnPartition[partition] = true);
+    try (ExecutorService checker = Executors.newSingleThreadExecutor()) {
+      while (subscriber.getNextOffset() < schedule.getEventCount()
+          && System.nanoTime() < deadlineNanos) {
+        List<ResultColumns> parts = subscriber.poll(KafkaLoad.POLL_INTERVAL);
         long nowNanos = System.nanoTime();
-        for (var record : records) {
-          String json = new String(record.value(), ISO_8859_1);
-          resultCount++;
-          wrongCount += isResultOf(id, record, json) ? 0 : 1;
-          digest =
-              PredictionCheck.extendDigest(
-                  digest, (long) parseField(json, "\"offset\":"), parseField(json, "ability\":"));
-          if (id >= warmUpCount && id < eventCount) {
-            long micros = (nowNanos - getScheduledNanos(id)) / 1000;
-            int second = (int) ((id - warmUpCount) / rate);
-            histogram.recordValue(Math.max(micros, 0));
-            maxMicros[second] = Math.max(maxMicros[second], micros);
-          }
-          id = ids.takeId();
-        }
-      }
-    }
-    long missingCount = 0;
-    for (; id < eventCount; id = ids.takeId()) {
-      missingCount++;
-    }
-    synchronized (this) {
-      latencyMicros.add(histogram);
-      Arrays.setAll(maxMicrosBySecond, index -> Math.max(maxMicrosBySecond[index], maxMicros[index]));
-      totalResultCount += resultCount;
-      totalWrongCount += wrongCount;
-      totalMissingCount += missingCount;
-      digestSum += digest;
-    }
-  }
-
-  /** Prints when a partition's records are readable without waiting for their commit. */
-  private void probeTopic(TopicPartition partition) {
-    Map<String, Object> settings =
-        Map.of(
-            "bootstrap.servers", KafkaLoad.BROKER,
-            "max.poll.records", 10_000,
-            "receive.buffer.bytes", -1,
-            "auto.offset.reset", "earliest");
-    Histogram micros = new Histogram(3);
-    try (var consumer =
-        new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
-      consumer.assign(List.of(partition));
-      while (System.nanoTime() < getScheduledNanos(eventCount)) {
-        for (var record : consumer.poll(Duration.ofMillis(100))) {
-          long id = (long) parseField(new String(record.value(), ISO_8859_1), "\"event_id\":");
-          if (id >= warmUpCount) {
-            micros.recordValue(Math.max((System.nanoTime() - getScheduledNanos(id)) / 1000, 0));
+        for (ResultColumns part : parts) {
+          checker.execute(() -> check.addResults(part));
+          for (int row = 0; row < part.getRowCount(); row++) {
+            if (isOwnPartition[pool.getPartition(part.getEventId(row))]) {
+              recorder.recordArrival(part.getEventId(row), nowNanos);
+            }
           }
         }
+        subscriber.commitAsync(subscriber.getNextOffset());
       }
+      checker.execute(check::checkBatch);
+    } catch (InterruptedException e) {
+      throw new IllegalStateException(e);
     }
-    System.out.printf(
-        "%s uncommitted: p50 %d ms, p99.9 %d ms%n",
-        partition, micros.getValueAtPercentile(50) / 1000, micros.getValueAtPercentile(99.9) / 1000);
   }
 
-  private boolean isResultOf(long id, ConsumerRecord<byte[], byte[]> record, String json) {
-    return parseField(json, "\"event_id\":") == id
-        && Arrays.equals(record.key(), pool.getKey(id))
-        && Double.compare(parseField(json, "\"label\":"), pool.getLabel(id)) == 0;
+  private void printLatencies(List<String> stages) {
+    System.out.println("ms from the scheduled send, as p50/p99.9; then the stages' means");
+    for (int index = 0; index < stages.size(); index++) {
+      Schedule.Step step = schedule.steps.get(index);
+      System.out.printf(
+          "%,d/s: appended %s scored %s written %s read_uncommitted %s read_committed %s%n  %s%n",
+          step.rate(),
+          formatPercentiles(appended, step),
+          formatPercentiles(scored, step),
+          formatPercentiles(committed.written, step),
+          formatPercentiles(uncommitted.received, step),
+          formatPercentiles(committed.received, step),
+          stages.get(index));
+      System.out.print("  maximum of each second:");
+      for (int second = step.firstSecond(); second < step.endSecond(); second++) {
+        System.out.print(" " + committed.received.computeMillis(second, second + 1, 100));
+      }
+      System.out.println();
+    }
   }
 
-  /** Returns NaN for null. */
-  private static double parseField(String json, String name) {
-    int startIndex = json.indexOf(name) + name.length();
-    int commaIndex = json.indexOf(',', startIndex);
-    int endIndex = commaIndex < 0 ? json.length() - 1 : commaIndex;
-    return json.charAt(startIndex) == 'n'
-        ? Double.NaN
-        : JavaDoubleParser.parseDouble(json, startIndex, endIndex - startIndex);
+  private static String formatPercentiles(Latencies latencies, Schedule.Step step) {
+    return latencies.computeMillis(step.firstSecond(), step.endSecond(), 50)
+        + "/"
+        + latencies.computeMillis(step.firstSecond(), step.endSecond(), 99.9);
+  }
+
+  private void verifyResults() {
+    System.out.printf("cluster: %,d results, %d wrong%n", check.resultCount, check.wrongCount);
+    boolean isUncommittedRight = uncommitted.verifyResults(partitions, check.digests);
+    boolean isCommittedRight = committed.verifyResults(partitions, check.digests);
+    if (!isUncommittedRight || !isCommittedRight || check.wrongCount > 0) {
+      System.exit(1);
+    }
   }
 }

@@ -9,7 +9,7 @@ TIMEFORMAT='(%1R s, CPU %0U+%0S)'
 
 load_command=("$JAVA_HOME/bin/java" --sun-misc-unsafe-memory-access=allow
   --enable-native-access=ALL-UNNAMED -XX:+UseParallelGC -XX:+UseTransparentHugePages
-  -Xms2g -Xmx2g -XX:+AlwaysPreTouch -Dorg.slf4j.simpleLogger.defaultLogLevel=error
+  -Xms4g -Xmx4g -XX:+AlwaysPreTouch -Dorg.slf4j.simpleLogger.defaultLogLevel=error
   -cp 'target/launch/lib/*:target/launch/lib/kafka/*' experiments/kafka/KafkaLoad.java)
 
 run_load() {
@@ -26,31 +26,17 @@ process.roles=broker,controller
 listeners=PLAINTEXT://$BROKER,CONTROLLER://127.0.0.1:$((port + 1))
 controller.listener.names=CONTROLLER
 controller.quorum.voters=1@127.0.0.1:$((port + 1))
-log.dirs=$work_directory/broker
+log.dirs=${broker_directory:-$work_directory/broker}
 group.initial.rebalance.delay.ms=0
 offsets.topic.replication.factor=1
 transaction.state.log.replication.factor=1
 transaction.state.log.min.isr=1
 ${BROKER_SETTINGS:-}
 END
-  local java=("$JAVA_HOME/bin/java" -Xmx2g -cp 'target/broker/*')
+  # The pause goal is that of Kafka's own start script.
+  local java=("$JAVA_HOME/bin/java" -Xms2g -Xmx2g -XX:MaxGCPauseMillis=20 -cp 'target/broker/*')
   "${java[@]}" kafka.tools.StorageTool format -t test -c "$work_directory/broker.properties" \
     &>"$work_directory/broker.log"
   "${java[@]}" kafka.Kafka "$work_directory/broker.properties" &>>"$work_directory/broker.log" &
   broker_pid=$!
-}
-
-# Arguments: title, the counters at which to stop the join, its application id, options.
-time_join() {
-  local log=$work_directory/join.log
-  : >"$log"
-  echo -n "$1: "
-  time {
-    $ecstream kafka join "$config" --bootstrap-server "$BROKER" --events-topic unlabelled \
-      --results-topic scored --labels-topic labels --topic labelled --window 1h \
-      --application-id "$3" --state-directory "$work_directory/state" "${@:4}" &>>"$log" &
-    timeout 150 bash -c 'until grep -Eq "$0" "$1"; do sleep 0.1; done' "$2" "$log" || tail -3 "$log"
-    kill $!
-    wait $! || true
-  }
 }

@@ -7,6 +7,9 @@ public interface ConnectorListener extends ShardScheduler.Listener {
   /** The destination has committed {@code recordCount} further records. */
   void onCommit(long recordCount);
 
+  /** A request or a transaction has spent {@code elapsedNanos} in {@code stage}. */
+  void onStageEnd(ConnectorStage stage, long elapsedNanos);
+
   /** Records were left out, as the options allow. {@code problem} identifies them. */
   void onSkip(String problem);
 

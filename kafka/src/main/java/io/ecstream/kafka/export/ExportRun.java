@@ -163,7 +163,7 @@ final class ExportRun implements AutoCloseable {
         lastResult = transaction.lastResult();
         storedSample = sample;
         nextOffset = ResultJson.decodeOffset(lastResult) + 1;
-        listener.onCommit(transaction.recordCount());
+        transaction.reportCommit(listener);
         if (!isReadable) {
           waitForMarkers();
         }

@@ -1,5 +1,7 @@
 package io.ecstream.kafka.export;
 
+import io.ecstream.kafka.ConnectorListener;
+import io.ecstream.kafka.ConnectorStage;
 import io.ecstream.kafka.KafkaClients;
 import io.ecstream.kafka.TransactionalProducer;
 import io.ecstream.kafka.sharing.Assignment;
@@ -23,7 +25,13 @@ final class TransactionWriter implements AutoCloseable {
   private static final Duration MIN_FLUSH_DELAY = Duration.ofMillis(5);
 
   @SuppressWarnings("ArrayRecordComponent")
-  record Transaction(int recordCount, byte[] lastResult) {}
+  record Transaction(int recordCount, byte[] lastResult, long writeNanos, long commitNanos) {
+    void reportCommit(ConnectorListener listener) {
+      listener.onStageEnd(ConnectorStage.WRITE, writeNanos);
+      listener.onStageEnd(ConnectorStage.COMMIT, commitNanos);
+      listener.onCommit(recordCount);
+    }
+  }
 
   @SuppressWarnings("ArrayRecordComponent")
   private record Segment(long startNanos, int recordCount, long byteCount, byte[] lastResult) {}
@@ -81,10 +89,12 @@ final class TransactionWriter implements AutoCloseable {
         segment = writeSegment(records);
       }
       sendPositions(createPositions.apply(segment.lastResult()));
+      long writtenNanos = System.nanoTime();
       commitUninterruptibly();
-      earliestFlushNanos = System.nanoTime() + MIN_FLUSH_DELAY.toNanos();
+      long committedNanos = System.nanoTime();
+      earliestFlushNanos = committedNanos + MIN_FLUSH_DELAY.toNanos();
       limit.recordSegment(segment.byteCount(), System.nanoTime() - segment.startNanos());
-      return new Transaction(recordCount + segment.recordCount(), segment.lastResult());
+      return new Transaction(recordCount + segment.recordCount(), segment.lastResult(), writtenNanos - startNanos, committedNanos - writtenNanos);
     } catch (TimeoutException e) {
       throw new TimeoutException(
           "a transaction on topic '%s' timed out; check that the brokers are reachable and that the topic exists"

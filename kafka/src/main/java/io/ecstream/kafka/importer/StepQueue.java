@@ -1,5 +1,7 @@
 package io.ecstream.kafka.importer;
 
+import io.ecstream.kafka.ConnectorListener;
+import io.ecstream.kafka.ConnectorStage;
 import io.ecstream.kafka.KafkaClients;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -43,17 +45,24 @@ final class StepQueue {
           new ThreadPoolExecutor.CallerRunsPolicy());
 
   /** A step that counts {@code byteCount} bytes against the queue's limit. */
-  record QueuedStep(ImportStep step, int byteCount) {}
+  record QueuedStep(ImportStep step, int byteCount, long decodedNanos) {
+    QueuedStep(ImportStep step, int byteCount) {
+      this(step, byteCount, System.nanoTime());
+    }
+  }
 
   private final StepDecoder decoder;
+  private final ConnectorListener listener;
   private final BlockingQueue<Future<QueuedStep>> steps = new LinkedBlockingQueue<>();
   private final Semaphore freeBytes = new Semaphore(MAX_QUEUED_BYTES, true);
 
-  StepQueue(StepDecoder decoder) {
+  StepQueue(StepDecoder decoder, ConnectorListener listener) {
+    this.listener = listener;
     this.decoder = decoder;
   }
 
   void addRecords(List<ConsumerRecord<byte[], ByteBuffer>> records) throws InterruptedException {
+    long fetchedNanos = System.nanoTime();
     int endIndex = 0;
     while (endIndex < records.size()) {
       int startIndex = endIndex;
@@ -63,10 +72,12 @@ final class StepQueue {
         byteCount += OVERHEAD_BYTES + records.get(endIndex++).serializedValueSize();
       }
       var stepRecords = new ArrayList<>(records.subList(startIndex, endIndex));
+      long ageMillis = System.currentTimeMillis() - stepRecords.getFirst().timestamp();
+      listener.onStageEnd(ConnectorStage.FETCH, TimeUnit.MILLISECONDS.toNanos(ageMillis));
       int permitCount = (int) Math.min(byteCount, MAX_QUEUED_BYTES);
       freeBytes.acquire(permitCount);
       steps.add(
-          CompletableFuture.supplyAsync(() -> decodeStep(stepRecords, permitCount), DECODERS));
+          CompletableFuture.supplyAsync(() -> decodeStep(stepRecords, permitCount, fetchedNanos), DECODERS));
     }
   }
 
@@ -95,6 +106,9 @@ final class StepQueue {
   ImportStep awaitStep(Future<QueuedStep> pending) throws InterruptedException {
     QueuedStep queued = KafkaClients.awaitResult(pending);
     freeBytes.release(queued.byteCount());
+    if (queued.step().request() != null) {
+      listener.onStageEnd(ConnectorStage.CHECK, System.nanoTime() - queued.decodedNanos());
+    }
     return queued.step();
   }
 
@@ -102,8 +116,9 @@ final class StepQueue {
    * Frees the bytes that packing saves. The limit then covers about ten times as many events, which
    * the readers need while the sending thread checks the topic id and the job.
    */
-  private QueuedStep decodeStep(List<ConsumerRecord<byte[], ByteBuffer>> records, int byteCount) {
+  private QueuedStep decodeStep(List<ConsumerRecord<byte[], ByteBuffer>> records, int byteCount, long fetchedNanos) {
     ImportStep step = decoder.decodeRecords(records);
+    listener.onStageEnd(ConnectorStage.DECODE, System.nanoTime() - fetchedNanos);
     // A skipped record retains its fetched bytes.
     int retainedByteCount =
         step.request() == null || !step.skippedRecords().isEmpty()

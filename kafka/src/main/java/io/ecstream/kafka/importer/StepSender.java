@@ -3,6 +3,7 @@ package io.ecstream.kafka.importer;
 import com.google.protobuf.ByteString;
 import io.ecstream.client.Producer;
 import io.ecstream.kafka.ConnectorListener;
+import io.ecstream.kafka.ConnectorStage;
 import io.ecstream.kafka.loss.TopicPosition;
 import java.time.Duration;
 import java.util.Optional;
@@ -59,9 +60,13 @@ final class StepSender {
     step.skippedRecords().forEach(skipped -> listener.onInvalidRecord(skipped.problem()));
     if (step.request() != null) {
       int eventCount = step.request().getEventCount();
+      long startNanos = System.nanoTime();
       producer
           .send(step.request(), updateSentCursor())
-          .thenRun(() -> listener.onCommit(eventCount));
+          .thenRun(() -> {
+                listener.onStageEnd(ConnectorStage.COMMIT, System.nanoTime() - startNanos);
+                listener.onCommit(eventCount);
+              });
     }
     if (step.failure() != null) {
       throw step.failure();

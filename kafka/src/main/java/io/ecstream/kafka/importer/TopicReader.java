@@ -69,7 +69,7 @@ final class TopicReader implements AutoCloseable {
     this.shard = shard;
     this.position = position;
     this.jobWatcher = jobWatcher;
-    this.queue = new StepQueue(decoder);
+    this.queue = new StepQueue(decoder, listener);
     this.losses =
         new LossReporter(options.topic(), options.skipsDeletedRecords(), listener::onSkip);
     this.backlogCheck = new BacklogCheck(kafka, topic, position, losses);
