@@ -16,17 +16,18 @@ run_load() {
   "${load_command[@]}" "$@"
 }
 
-# Sets broker_pid. BROKER_SETTINGS overrides properties.
+# Sets broker_pid. The optional argument names the broker. BROKER_SETTINGS overrides properties.
 start_broker() {
+  local name=${1:-broker}
   [[ -d target/broker ]] || mvn -q -f experiments/kafka/broker.xml dependency:copy-dependencies \
     -DoutputDirectory="$PWD/target/broker"
-  cat >"$work_directory/broker.properties" <<END
+  cat >"$work_directory/$name.properties" <<END
 node.id=1
 process.roles=broker,controller
 listeners=PLAINTEXT://$BROKER,CONTROLLER://127.0.0.1:$((port + 1))
 controller.listener.names=CONTROLLER
 controller.quorum.voters=1@127.0.0.1:$((port + 1))
-log.dirs=${broker_directory:-$work_directory/broker}
+log.dirs=${broker_directory:-$work_directory}/$name
 group.initial.rebalance.delay.ms=0
 offsets.topic.replication.factor=1
 transaction.state.log.replication.factor=1
@@ -35,8 +36,8 @@ ${BROKER_SETTINGS:-}
 END
   # The pause goal is that of Kafka's own start script.
   local java=("$JAVA_HOME/bin/java" -Xms2g -Xmx2g -XX:MaxGCPauseMillis=20 -cp 'target/broker/*')
-  "${java[@]}" kafka.tools.StorageTool format -t test -c "$work_directory/broker.properties" \
-    &>"$work_directory/broker.log"
-  "${java[@]}" kafka.Kafka "$work_directory/broker.properties" &>>"$work_directory/broker.log" &
+  "${java[@]}" kafka.tools.StorageTool format -t test -c "$work_directory/$name.properties" \
+    &>"$work_directory/$name.log"
+  "${java[@]}" kafka.Kafka "$work_directory/$name.properties" &>>"$work_directory/$name.log" &
   broker_pid=$!
 }

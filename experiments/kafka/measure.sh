@@ -13,7 +13,7 @@
 #
 #   --host NAME
 #   --brokers, --imports, --exports, --loads HOST[,HOST...]
-#                              One process per entry; only imports and exports can repeat a host
+#                              One process per entry; all but loads can repeat a host
 #   --cluster-options TEXT     With --host those of 'cluster init', which name the nodes' hosts,
 #                              and else those of 'cluster start'. Default: --processors 10
 #   --import-options, --export-options, --join-options TEXT
@@ -55,7 +55,7 @@ broker_directory=$(mktemp --directory "${options[broker-directory]}/broker-XXXX"
 source experiments/kafka/functions.sh
 cluster=$work_directory/cluster
 readonly START_TIMEOUT_SECONDS=180 RUN_TIMEOUT_SECONDS=3600 SAMPLE_SECONDS=10
-declare -A first_http_ports=([import]=$((port + 10)) [export]=$((port + 20)) [join]=$((port + 30)))
+declare -A first_http_ports=([import]=$((port + 100)) [export]=$((port + 110)) [join]=$((port + 120)))
 declare -A part_pids=() http_addresses=()
 helper_pids=()
 
@@ -67,10 +67,11 @@ stop_parts() {
   rm -rf "$cluster" "$broker_directory" "$work_directory/state"
 } 2>/dev/null
 
-start_own_broker() {
-  local index listeners=PLAINTEXT://$host:$port
+start_own_brokers() {
+  local index listeners
   for index in "${!broker_hosts[@]}"; do
     [[ ${broker_hosts[index]} == "$host" ]] || continue
+    listeners=PLAINTEXT://$host:$((port + 2 * index))
     BROKER_SETTINGS="node.id=$((index + 1))
 controller.quorum.voters=1@$BROKER_HOST:$((port + 1))
 transaction.state.log.replication.factor=$REPLICA_COUNT
@@ -81,8 +82,8 @@ ${options[broker-settings]}
     else
       BROKER_SETTINGS+="listeners=$listeners"$'\n'process.roles=broker
     fi
-    start_broker
-    part_pids[broker]=$broker_pid
+    start_broker "broker$index"
+    part_pids[broker]+=" $broker_pid"
   done
 }
 
@@ -156,7 +157,7 @@ report_host() {
         print ""
       }
     }' "$work_directory/ticks" | sort
-  grep -Evh '/s\)$|^live processes|^\{|^Picked up' "$work_directory"/*-[0-9].log 2>/dev/null |
+  grep -Evh '/s\)$|^live processes|^\{|^Picked up|CONCURRENT_TRANSACTIONS' "$work_directory"/*-[0-9].log 2>/dev/null |
     tail -n 3 | cut -c -200
 }
 
@@ -204,13 +205,13 @@ measure_join() {
     --state-directory "$work_directory/state"
   run_load join "$data" "${part_pids[join]# }" "${http_addresses[join]%,}" "$@" || return
   echo "MiB of state: $(du -sm "$work_directory/state" | cut -f1);" \
-    "of changelogs: $(du -cm "$broker_directory"/*-changelog-* | tail -n 1 | cut -f1);" \
+    "of changelogs: $(du -cm "$broker_directory"/*/*-changelog-* | tail -n 1 | cut -f1);" \
     "resident: $(($(ps -o rss= -p "${part_pids[join]# }") / 1024))"
 }
 
 trap stop_parts EXIT
 $ecstream --version >/dev/null || exit
-start_own_broker
+start_own_brokers
 start_own_nodes &>"$work_directory/cluster.log" || {
   tail "$work_directory/cluster.log" >&2
   exit 1

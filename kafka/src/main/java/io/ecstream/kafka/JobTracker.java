@@ -45,8 +45,14 @@ public final class JobTracker {
     }
   }
 
+  /** features_epoch omits the offsets and scales, which decide whether a value is valid. */
+  public static boolean hasSameFormat(JobDescription first, JobDescription second) {
+    return first.getFeaturesEpoch() == second.getFeaturesEpoch()
+        && first.getFeaturesList().equals(second.getFeaturesList());
+  }
+
   private EventFormat fetchFormat() throws InterruptedException {
-    if (!JobWatcher.hasSameFormat(inspector.fetchLatestJob(), format.names().getJob())) {
+    if (!hasSameFormat(inspector.fetchLatestJob(), format.names().getJob())) {
       format = createFormat.apply(inspector.fetchJobs());
     }
     return format;

@@ -1,22 +1,18 @@
 package io.ecstream.kafka;
 
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
-/** A remote read that answers all threads that were waiting when it started. Thread-safe. */
+/** A remote read that runs once at a time, and answers all threads that it can. Thread-safe. */
 public final class SharedCall<T> {
   public interface Call<T> {
     T fetchValue() throws InterruptedException;
   }
 
+  private record Result<T>(T value, long startNanos) {}
+
   private final Call<T> call;
-  private final Lock lock = new ReentrantLock(true);
-  private final AtomicLong startedCount = new AtomicLong();
-  private long resultNumber;
-  private @Nullable T result;
+  private @Nullable Result<T> lastResult;
+  private boolean isRunning;
 
   public SharedCall(Call<T> call) {
     this.call = call;
@@ -24,17 +20,44 @@ public final class SharedCall<T> {
 
   /** Returns the result of a call that started after this method did. */
   public T fetchValue() throws InterruptedException {
-    long earlierCount = startedCount.get();
-    lock.lockInterruptibly();
-    try {
-      if (resultNumber <= earlierCount) {
-        long callNumber = startedCount.incrementAndGet();
-        result = call.fetchValue();
-        resultNumber = callNumber;
+    return fetchValueAfter(System.nanoTime());
+  }
+
+  /**
+   * Returns the result of a call that started after {@code pastNanos}, an earlier value of {@link
+   * System#nanoTime}. A failure reaches only the thread that made the call.
+   */
+  public T fetchValueAfter(long pastNanos) throws InterruptedException {
+    Result<T> result = awaitResultOrTurn(pastNanos);
+    if (result == null) {
+      try {
+        long startNanos = System.nanoTime();
+        result = new Result<>(call.fetchValue(), startNanos);
+      } finally {
+        endCall(result);
       }
-      return Objects.requireNonNull(result);
-    } finally {
-      lock.unlock();
     }
+    return result.value;
+  }
+
+  /** Returns null if this thread must make the next call. */
+  private synchronized @Nullable Result<T> awaitResultOrTurn(long pastNanos)
+      throws InterruptedException {
+    while (lastResult == null || lastResult.startNanos - pastNanos <= 0) {
+      if (!isRunning) {
+        isRunning = true;
+        return null;
+      }
+      wait();
+    }
+    return lastResult;
+  }
+
+  private synchronized void endCall(@Nullable Result<T> result) {
+    if (result != null) {
+      lastResult = result;
+    }
+    isRunning = false;
+    notifyAll();
   }
 }

@@ -17,11 +17,10 @@ import org.apache.kafka.common.utils.Utils;
  * records of a key keep their order.
  */
 final class ParallelSender implements AutoCloseable {
-  private static final int THREAD_COUNT = 4;
+  private static final int THREAD_COUNT = Integer.getInteger("x.threads", 4);
   private static final int TASK_RECORD_COUNT = 1024;
 
   private final Producer<byte[], byte[]> producer;
-  private final int partitionCount;
   private final int writerCount;
   private final ExecutorService executor =
       Executors.newFixedThreadPool(
@@ -29,14 +28,16 @@ final class ParallelSender implements AutoCloseable {
   private final List<TaskChain> chains =
       Stream.generate(TaskChain::new).limit(THREAD_COUNT).toList();
 
+  /** Records wait in the chains until {@link #startSends}. */
+  private boolean isSending;
+
   /**
-   * The counts serve only to keep the threads off each other's partition locks, and to use all
-   * threads if this writer has every {@code writerCount}-th partition.
+   * {@code writerCount} serves only to use all threads if this writer has every {@code
+   * writerCount}-th partition.
    */
-  ParallelSender(Producer<byte[], byte[]> producer, int partitionCount, int writerCount) {
+  ParallelSender(Producer<byte[], byte[]> producer, int writerCount) {
     this.writerCount = writerCount;
     this.producer = producer;
-    this.partitionCount = partitionCount;
   }
 
   /** Returns the partition that Kafka's producer selects for {@code key}. */
@@ -44,17 +45,24 @@ final class ParallelSender implements AutoCloseable {
     return Utils.toPositive(Utils.murmur2(key)) % partitionCount;
   }
 
-  void addRecord(ProducerRecord<byte[], byte[]> record) {
-    int partition = computePartition(record.key(), partitionCount);
+  /** Until the next {@link #awaitSends}, equal keys must have the same {@code partition}. */
+  void addRecord(int partition, ProducerRecord<byte[], byte[]> record) {
     TaskChain chain = chains.get(partition / writerCount % THREAD_COUNT);
     chain.records.add(record);
-    if (chain.records.size() == TASK_RECORD_COUNT) {
+    if (isSending && chain.records.size() == TASK_RECORD_COUNT) {
       chain.submitRecords();
     }
   }
 
+  /** Sends the added records, and those that are added until {@link #awaitSends}. */
+  void startSends() {
+    isSending = true;
+    chains.forEach(TaskChain::submitRecords);
+  }
+
   /** Returns once the producer has accepted every added record. */
   void awaitSends() throws InterruptedException {
+    isSending = false;
     chains.forEach(TaskChain::submitRecords);
     for (TaskChain chain : chains) {
       KafkaClients.awaitResult(chain.lastTask);
@@ -72,8 +80,11 @@ final class ParallelSender implements AutoCloseable {
     private CompletableFuture<?> lastTask = CompletableFuture.completedFuture(true);
 
     void submitRecords() {
+      if (records.isEmpty()) {
+        return;
+      }
       List<ProducerRecord<byte[], byte[]>> submitted = records;
-      records = new ArrayList<>(submitted.size());
+      records = new ArrayList<>();
       lastTask =
           lastTask.thenRunAsync(
               () -> submitted.forEach(record -> TransactionalProducer.sendRecord(producer, record)),

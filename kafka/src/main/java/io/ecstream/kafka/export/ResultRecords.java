@@ -2,6 +2,8 @@ package io.ecstream.kafka.export;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import io.ecstream.client.EventsSkippedException;
 import io.ecstream.client.Result;
 import io.ecstream.client.ResultColumns;
@@ -12,7 +14,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -46,7 +47,7 @@ final class ResultRecords {
   private final Queue<ResultColumns> polledBatches = new ArrayDeque<>();
   private final Queue<Future<List<ProducerRecord<byte[], byte[]>>>> encodedBatches =
       new ArrayDeque<>();
-  private Iterator<ProducerRecord<byte[], byte[]>> records = Collections.emptyIterator();
+  private PeekingIterator<ProducerRecord<byte[], byte[]>> records = Iterators.peekingIterator(Collections.emptyIterator());
 
   /**
    * {@code isSkipped} gets the value of each record once, in order, on the caller's thread. {@code
@@ -84,7 +85,7 @@ final class ResultRecords {
       }
       var encoded = KafkaClients.awaitResult(encodedBatches.remove());
       encoded.removeIf(record -> isSkipped.test(record.value()));
-      records = encoded.iterator();
+      records = Iterators.peekingIterator(encoded.iterator());
     }
     return true;
   }
@@ -92,6 +93,11 @@ final class ResultRecords {
   /** A record without a key is the last of a batch, and the filter omits it. Do not send it. */
   ProducerRecord<byte[], byte[]> takeRecord() {
     return records.next();
+  }
+
+  /** Returns the record that {@link #takeRecord} returns next. */
+  ProducerRecord<byte[], byte[]> peekRecord() {
+    return records.peek();
   }
 
   boolean isExhausted() {

@@ -9,5 +9,6 @@ record ImportServices(
     KafkaClients kafka,
     TopicInspector topic,
     ImportOptions options,
+    FetchCheck fetchCheck,
     DeadLetterWriter deadLetters,
     ConnectorListener listener) {}

@@ -9,10 +9,8 @@ import io.ecstream.kafka.BrokerPoller;
 import io.ecstream.kafka.BrokerProbe;
 import io.ecstream.kafka.ConnectorListener;
 import io.ecstream.kafka.DeadLetters;
-import io.ecstream.kafka.JobWatcher;
 import io.ecstream.kafka.KafkaClients;
 import io.ecstream.kafka.Progress;
-import io.ecstream.kafka.SharedCall;
 import io.ecstream.kafka.TransactionalProducer;
 import io.ecstream.kafka.format.EventFormat;
 import io.ecstream.kafka.loss.TopicInspector;
@@ -47,7 +45,7 @@ public final class KafkaImporter implements AutoCloseable {
   private final BrokerPoller poller;
   private final ImportCursors cursors;
   private final ProducerInspector inspector;
-  private final SharedCall<JobDescription> latestJob;
+  private final FetchCheck fetchCheck;
   private final Set<Producer> openProducers = ConcurrentHashMap.newKeySet();
 
   public KafkaImporter(
@@ -71,7 +69,7 @@ public final class KafkaImporter implements AutoCloseable {
       throw e;
     }
     this.inspector = new ProducerInspector(cluster);
-    this.latestJob = new SharedCall<>(inspector::fetchLatestJob);
+    this.fetchCheck = new FetchCheck(inspector::fetchLatestJob, cursors.getTopic()::fetchPartitionCount, listener::onWarning);
   }
 
   /** Runs until the import fails or, if the options say so, has reached the end. */
@@ -208,7 +206,6 @@ public final class KafkaImporter implements AutoCloseable {
       position.retainShard(shard);
       EventFormat format = options.createFormat().apply(jobs);
       StepDecoder decoder = new StepDecoder(producer, format, options, listener, reportedNotices);
-      JobWatcher jobWatcher = new JobWatcher(latestJob, jobs.getLast(), listener);
       DeadLetterWriter letterWriter =
           new DeadLetterWriter(
               kafka::createCopyingProducer,
@@ -217,9 +214,9 @@ public final class KafkaImporter implements AutoCloseable {
               cursors.getGroupId(origin).getShardProducerId(shard),
               format.computeHash());
       ImportServices services =
-          new ImportServices(kafka, cursors.getTopic(), options, letterWriter, listener);
+          new ImportServices(kafka, cursors.getTopic(), options, fetchCheck, letterWriter, listener);
       try (letterWriter;
-          TopicReader reader = new TopicReader(services, shard, position, decoder, jobWatcher)) {
+          TopicReader reader = new TopicReader(services, shard, position, decoder, jobs.getLast())) {
         reader.startReaders();
         new StepSender(producer, position, listener).sendRecords(reader, options.stopsAtEnd());
         return !reader.isJobOutdated();

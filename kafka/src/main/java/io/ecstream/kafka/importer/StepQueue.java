@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -44,16 +45,15 @@ final class StepQueue {
           Thread.ofPlatform().name("kafka-decoder-", 0).daemon().factory(),
           new ThreadPoolExecutor.CallerRunsPolicy());
 
+  /** A step whose records were fetched before {@code fetchedNanos}. */
+  record PendingStep(Future<DecodedStep> decoding, long fetchedNanos) {}
+
   /** A step that counts {@code byteCount} bytes against the queue's limit. */
-  record QueuedStep(ImportStep step, int byteCount, long decodedNanos) {
-    QueuedStep(ImportStep step, int byteCount) {
-      this(step, byteCount, System.nanoTime());
-    }
-  }
+  record DecodedStep(ImportStep step, int byteCount, long decodedNanos) {}
 
   private final StepDecoder decoder;
   private final ConnectorListener listener;
-  private final BlockingQueue<Future<QueuedStep>> steps = new LinkedBlockingQueue<>();
+  private final BlockingQueue<PendingStep> steps = new LinkedBlockingQueue<>();
   private final Semaphore freeBytes = new Semaphore(MAX_QUEUED_BYTES, true);
 
   StepQueue(StepDecoder decoder, ConnectorListener listener) {
@@ -76,47 +76,45 @@ final class StepQueue {
       listener.onStageEnd(ConnectorStage.FETCH, TimeUnit.MILLISECONDS.toNanos(ageMillis));
       int permitCount = (int) Math.min(byteCount, MAX_QUEUED_BYTES);
       freeBytes.acquire(permitCount);
-      steps.add(
-          CompletableFuture.supplyAsync(() -> decodeStep(stepRecords, permitCount, fetchedNanos), DECODERS));
+      Future<DecodedStep> decoding =
+          CompletableFuture.supplyAsync(() -> decodeStep(stepRecords, permitCount, fetchedNanos), DECODERS);
+      steps.add(new PendingStep(decoding, fetchedNanos));
     }
   }
 
   void addStep(ImportStep step) throws InterruptedException {
     freeBytes.acquire(OVERHEAD_BYTES);
-    steps.add(CompletableFuture.completedFuture(new QueuedStep(step, OVERHEAD_BYTES)));
+    addDecodedStep(step, OVERHEAD_BYTES);
   }
 
   void addFailure(KafkaException failure) {
-    steps.add(
-        CompletableFuture.completedFuture(new QueuedStep(ImportStep.createFailure(failure), 0)));
+    addDecodedStep(ImportStep.createFailure(failure), 0);
   }
 
-  /** Waits up to {@code timeout} for a step, and returns all that are queued. */
-  List<Future<QueuedStep>> takeSteps(Duration timeout) throws InterruptedException {
-    List<Future<QueuedStep>> taken = new ArrayList<>();
-    Future<QueuedStep> first = steps.poll(timeout.toNanos(), TimeUnit.NANOSECONDS);
-    if (first != null) {
-      taken.add(first);
-      steps.drainTo(taken);
-    }
-    return taken;
+  Optional<PendingStep> takeStep(Duration timeout) throws InterruptedException {
+    return Optional.ofNullable(steps.poll(timeout.toNanos(), TimeUnit.NANOSECONDS));
   }
 
   /** Waits until a taken step is decoded, and frees its bytes. */
-  ImportStep awaitStep(Future<QueuedStep> pending) throws InterruptedException {
-    QueuedStep queued = KafkaClients.awaitResult(pending);
-    freeBytes.release(queued.byteCount());
-    if (queued.step().request() != null) {
-      listener.onStageEnd(ConnectorStage.CHECK, System.nanoTime() - queued.decodedNanos());
+  ImportStep awaitStep(PendingStep pending) throws InterruptedException {
+    DecodedStep decoded = KafkaClients.awaitResult(pending.decoding());
+    freeBytes.release(decoded.byteCount());
+    if (decoded.step().request() != null) {
+      listener.onStageEnd(ConnectorStage.CHECK, System.nanoTime() - decoded.decodedNanos());
     }
-    return queued.step();
+    return decoded.step();
+  }
+
+  private void addDecodedStep(ImportStep step, int byteCount) {
+    long nowNanos = System.nanoTime();
+    steps.add(new PendingStep(CompletableFuture.completedFuture(new DecodedStep(step, byteCount, nowNanos)), nowNanos));
   }
 
   /**
    * Frees the bytes that packing saves. The limit then covers about ten times as many events, which
    * the readers need while the sending thread checks the topic id and the job.
    */
-  private QueuedStep decodeStep(List<ConsumerRecord<byte[], ByteBuffer>> records, int byteCount, long fetchedNanos) {
+  private DecodedStep decodeStep(List<ConsumerRecord<byte[], ByteBuffer>> records, int byteCount, long fetchedNanos) {
     ImportStep step = decoder.decodeRecords(records);
     listener.onStageEnd(ConnectorStage.DECODE, System.nanoTime() - fetchedNanos);
     // A skipped record retains its fetched bytes.
@@ -125,6 +123,6 @@ final class StepQueue {
             ? byteCount
             : Math.min(byteCount, OVERHEAD_BYTES + step.request().getByteCount());
     freeBytes.release(byteCount - retainedByteCount);
-    return new QueuedStep(step, retainedByteCount);
+    return new DecodedStep(step, retainedByteCount, System.nanoTime());
   }
 }

@@ -1,24 +1,21 @@
 package io.ecstream.kafka.importer;
 
 import io.ecstream.kafka.ConnectorListener;
-import io.ecstream.kafka.JobWatcher;
+import io.ecstream.kafka.JobTracker;
 import io.ecstream.kafka.KafkaClients;
 import io.ecstream.kafka.importer.PartitionReader.Assignment;
-import io.ecstream.kafka.importer.StepQueue.QueuedStep;
+import io.ecstream.kafka.importer.StepQueue.PendingStep;
 import io.ecstream.kafka.loss.BacklogCheck;
 import io.ecstream.kafka.loss.LossReporter;
 import io.ecstream.kafka.loss.TopicInspector;
 import io.ecstream.kafka.loss.TopicPosition;
+import io.ecstream.protocol.v1.JobDescription;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Queue;
-import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -38,15 +35,13 @@ final class TopicReader implements AutoCloseable {
   private final int shard;
   private final TopicPosition position;
   private final ConnectorListener listener;
-  private final JobWatcher jobWatcher;
+  private final FetchCheck fetchCheck;
+  private final JobDescription job;
   private final StepQueue queue;
   private final LossReporter losses;
   private final BacklogCheck backlogCheck;
   private final EndOffsetSampler sampler;
   private final Map<Integer, PartitionReader> readers = new HashMap<>();
-
-  /** Steps whose records are known to be of the position's topic id. */
-  private final Queue<Future<QueuedStep>> verifiedSteps = new ArrayDeque<>();
 
   /** The initial end offset of each partition that no step has brought there yet. */
   private final Map<Integer, Long> unreachedEndOffsets = new HashMap<>();
@@ -60,7 +55,7 @@ final class TopicReader implements AutoCloseable {
       int shard,
       TopicPosition position,
       StepDecoder decoder,
-      JobWatcher jobWatcher) {
+      JobDescription job) {
     this.kafka = services.kafka();
     this.topic = services.topic();
     this.options = services.options();
@@ -68,7 +63,8 @@ final class TopicReader implements AutoCloseable {
     this.listener = services.listener();
     this.shard = shard;
     this.position = position;
-    this.jobWatcher = jobWatcher;
+    this.fetchCheck = services.fetchCheck();
+    this.job = job;
     this.queue = new StepQueue(decoder, listener);
     this.losses =
         new LossReporter(options.topic(), options.skipsDeletedRecords(), listener::onSkip);
@@ -107,14 +103,12 @@ final class TopicReader implements AutoCloseable {
 
   /** Returns the next step, if one arrives soon, and advances the position past it. */
   Optional<ImportStep> pollStep() throws InterruptedException {
-    if (verifiedSteps.isEmpty()) {
-      takeSteps();
-    }
+    Optional<PendingStep> pending = takeVerifiedStep();
     refreshBacklogEnds();
-    if (verifiedSteps.isEmpty()) {
+    if (pending.isEmpty()) {
       return Optional.empty();
     }
-    ImportStep step = queue.awaitStep(verifiedSteps.remove());
+    ImportStep step = queue.awaitStep(pending.get());
     for (Map.Entry<Integer, OffsetAndMetadata> next : step.nextOffsets().entrySet()) {
       backlogCheck.checkBacklog(next.getKey(), next.getValue());
     }
@@ -130,28 +124,25 @@ final class TopicReader implements AutoCloseable {
     return Optional.of(step);
   }
 
-  /**
-   * A consumer follows the name to a new topic, and its records carry no topic id. So the id is
-   * requested after the records were fetched, once for all queued steps, while they are decoded. So
-   * is the job: a record that was written after a job update is never read with an earlier job. The
-   * two requests run concurrently.
-   */
-  private void takeSteps() throws InterruptedException {
-    List<Future<QueuedStep>> steps = queue.takeSteps(POLL_TIMEOUT);
-    if (steps.isEmpty()) {
+  /** Runs the {@link FetchCheck} of the next step while that is decoded. */
+  private Optional<PendingStep> takeVerifiedStep() throws InterruptedException {
+    Optional<PendingStep> pending = queue.takeStep(POLL_TIMEOUT);
+    if (pending.isEmpty()) {
       if (System.nanoTime() - describedNanos > TopicInspector.REFRESH_INTERVAL.toNanos()) {
         assignPartitions(position.getPartitionCount(), fetchPartitionCount());
       }
-      return;
+      return pending;
     }
-    FutureTask<Integer> partitionCount = new FutureTask<>(topic::fetchPartitionCount);
-    Thread.startVirtualThread(partitionCount);
-    isJobOutdated = jobWatcher.isJobOutdated();
-    if (!isJobOutdated) {
-      assignPartitions(position.getPartitionCount(), KafkaClients.awaitResult(partitionCount));
-      describedNanos = System.nanoTime();
-      verifiedSteps.addAll(steps);
+    FetchCheck.Outcome outcome = fetchCheck.checkFetch(pending.get().fetchedNanos());
+    isJobOutdated = !JobTracker.hasSameFormat(outcome.latestJob(), job);
+    if (isJobOutdated) {
+      return Optional.empty();
     }
+    if (outcome.partitionCount() > position.getPartitionCount()) {
+      assignPartitions(position.getPartitionCount(), outcome.partitionCount());
+    }
+    describedNanos = System.nanoTime();
+    return pending;
   }
 
   private void refreshBacklogEnds() throws InterruptedException {
