@@ -90,6 +90,16 @@ public final class KafkaClients {
   /** Kafka's default of buffer.memory. */
   private static final int MAX_COPY_BYTES = 32 << 20;
 
+  private static final int MAX_BUFFER_BYTES = 128 << 20;
+
+  /** Kafka's default of batch.size. */
+  private static final int MIN_BATCH_BYTES = 16 << 10;
+
+  private static final int MAX_BATCH_BYTES = 256 << 10;
+
+  /** One in each of 5 requests in flight, a full one and an open one. */
+  private static final int BATCHES_PER_PARTITION = 7;
+
   /** A takeover retries while the broker aborts the open transaction. The default is 100. */
   private static final long FIRST_RETRY_BACKOFF_MILLIS = 10;
 
@@ -294,9 +304,17 @@ public final class KafkaClients {
         Thread.ofPlatform().name("kafka-close").start(() -> producer.close(CLOSE_TIMEOUT)));
   }
 
-  public Producer<byte[], byte[]> createTransactionalProducer(String transactionalId) {
+  /** Returns a producer that writes to {@code partitionCount} partitions at a high rate. */
+  public Producer<byte[], byte[]> createTransactionalProducer(
+      String transactionalId, int partitionCount) {
     Map<String, Object> settings = createSettings();
-    settings.putIfAbsent(ProducerConfig.BATCH_SIZE_CONFIG, 256 << 10);
+    long bufferBytes =
+        getLongSetting(
+            ProducerConfig.BUFFER_MEMORY_CONFIG,
+            Math.clamp(Runtime.getRuntime().maxMemory() / 8, MAX_COPY_BYTES, MAX_BUFFER_BYTES));
+    settings.put(ProducerConfig.BUFFER_MEMORY_CONFIG, bufferBytes);
+    settings.putIfAbsent(
+        ProducerConfig.BATCH_SIZE_CONFIG, computeBatchBytes(bufferBytes, partitionCount));
     settings.putIfAbsent(ProducerConfig.SEND_BUFFER_CONFIG, AUTOMATIC_SOCKET_BUFFER);
     settings.putIfAbsent(ProducerConfig.RETRY_BACKOFF_MS_CONFIG, FIRST_RETRY_BACKOFF_MILLIS);
     settings.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
@@ -304,6 +322,15 @@ public final class KafkaClients {
     settings.put(ProducerConfig.PARTITIONER_IGNORE_KEYS_CONFIG, false);
     settings.remove(ProducerConfig.PARTITIONER_CLASS_CONFIG);
     return createDurableProducer(settings);
+  }
+
+  /**
+   * Even a batch of one record occupies batch.size bytes of buffer.memory. Once that is exhausted,
+   * each new batch blocks its sender until a broker has answered, and is then sent nearly empty.
+   */
+  static int computeBatchBytes(long bufferBytes, int partitionCount) {
+    return Math.clamp(
+        bufferBytes / partitionCount / BATCHES_PER_PARTITION, MIN_BATCH_BYTES, MAX_BATCH_BYTES);
   }
 
   private Producer<byte[], byte[]> createDurableProducer(Map<String, Object> settings) {
@@ -331,9 +358,12 @@ public final class KafkaClients {
   }
 
   private long getTimeoutMillis(String name) {
+    return getLongSetting(name, DEFAULT_TIMEOUT_MILLIS);
+  }
+
+  private long getLongSetting(String name, long defaultValue) {
     return (Long)
-        ConfigDef.parseType(
-            name, properties.getOrDefault(name, DEFAULT_TIMEOUT_MILLIS), ConfigDef.Type.LONG);
+        ConfigDef.parseType(name, properties.getOrDefault(name, defaultValue), ConfigDef.Type.LONG);
   }
 
   public static TopicDescription describeTopic(Admin admin, String topic)

@@ -40,6 +40,11 @@ record PartitionedBrokers(KafkaBroker first, PartitionProxy proxy) {
         APPEND);
     PartitionedBrokers brokers = new PartitionedBrokers(stopped.restart(), proxy);
     closer.register(brokers.first::close);
+    // On a loaded machine, the start of the broker's JVM can take most of a producer's 60 s.
+    await("the start of the broker in " + directory)
+        .atMost(KafkaFixture.TIMEOUT)
+        .ignoreExceptions()
+        .until(() -> brokers.countBrokers() == 1);
     brokers.fenceProducer(topic); // Creates the transaction log on the first broker.
     try (Admin admin = brokers.createAdmin()) {
       admin.listConsumerGroupOffsets(topic).all().get(); // Creates the offsets topic there.

@@ -17,7 +17,7 @@ import org.apache.kafka.common.utils.Utils;
  * records of a key keep their order.
  */
 final class ParallelSender implements AutoCloseable {
-  private static final int THREAD_COUNT = Integer.getInteger("x.threads", 4);
+  private static final int THREAD_COUNT = 4;
   private static final int TASK_RECORD_COUNT = 1024;
 
   private final Producer<byte[], byte[]> producer;

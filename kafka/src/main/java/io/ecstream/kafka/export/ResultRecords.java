@@ -27,8 +27,11 @@ import org.apache.kafka.common.header.Header;
  * A subscriber's results up to {@code endOffset}, as records. Other threads encode them ahead of
  * the caller.
  */
-final class ResultRecords {
-  private static final int MAX_ENCODED_BATCH_COUNT = 64;
+final class ResultRecords implements SegmentWriter.RecordSource {
+  private static final int MAX_TASK_COUNT = 64;
+
+  /** A task has batches up to this count. A filter or a shard leaves few rows in each. */
+  private static final int TASK_ROW_COUNT = 512;
 
   /** Thread-safe. */
   interface Filter {
@@ -70,20 +73,25 @@ final class ResultRecords {
     this.isSkipped = isSkipped;
   }
 
-  /** Returns whether {@link #takeRecord} has a record. Each poll waits up to {@code timeout}. */
-  boolean pollRecords(Duration timeout) throws InterruptedException {
+  @Override
+  public boolean pollRecords(Duration timeout) throws InterruptedException {
     while (!records.hasNext()) {
       if (polledBatches.isEmpty() && hasUnpolledResults()) {
         pollSubscriber(encodedBatches.isEmpty() ? timeout : Duration.ZERO);
       }
-      while (!polledBatches.isEmpty() && encodedBatches.size() < MAX_ENCODED_BATCH_COUNT) {
-        ResultColumns batch = polledBatches.remove();
-        encodedBatches.add(CompletableFuture.supplyAsync(() -> encodeBatch(batch)));
+      // The caller would only wait for another thread to encode the first task.
+      List<ResultColumns> ownBatches = encodedBatches.isEmpty() ? takeTaskBatches() : List.of();
+      while (!polledBatches.isEmpty() && encodedBatches.size() < MAX_TASK_COUNT) {
+        List<ResultColumns> batches = takeTaskBatches();
+        encodedBatches.add(CompletableFuture.supplyAsync(() -> encodeBatches(batches)));
       }
-      if (encodedBatches.isEmpty()) {
+      if (ownBatches.isEmpty() && encodedBatches.isEmpty()) {
         return false;
       }
-      var encoded = KafkaClients.awaitResult(encodedBatches.remove());
+      var encoded =
+          ownBatches.isEmpty()
+              ? KafkaClients.awaitResult(encodedBatches.remove())
+              : encodeBatches(ownBatches);
       encoded.removeIf(record -> isSkipped.test(record.value()));
       records = Iterators.peekingIterator(encoded.iterator());
     }
@@ -91,12 +99,13 @@ final class ResultRecords {
   }
 
   /** A record without a key is the last of a batch, and the filter omits it. Do not send it. */
-  ProducerRecord<byte[], byte[]> takeRecord() {
+  @Override
+  public ProducerRecord<byte[], byte[]> takeRecord() {
     return records.next();
   }
 
-  /** Returns the record that {@link #takeRecord} returns next. */
-  ProducerRecord<byte[], byte[]> peekRecord() {
+  @Override
+  public ProducerRecord<byte[], byte[]> peekRecord() {
     return records.peek();
   }
 
@@ -125,17 +134,28 @@ final class ResultRecords {
     }
   }
 
-  private List<ProducerRecord<byte[], byte[]>> encodeBatch(ResultColumns batch) {
-    List<ProducerRecord<byte[], byte[]>> encoded = new ArrayList<>(batch.getRowCount());
-    int endRow = findRow(batch, endOffset);
-    for (int row = 0; row < endRow; row++) {
-      Result result = batch.getResult(row);
-      byte[] key = result.stream().getBytes(UTF_8);
-      if (filter.includesResult(key, result.offset())) {
-        encoded.add(
-            new ProducerRecord<>(topic, null, key, ResultJson.encodeResult(result), headers));
-      } else if (row == endRow - 1) {
-        encoded.add(new ProducerRecord<>(topic, ResultJson.encodeResult(result)));
+  private List<ResultColumns> takeTaskBatches() {
+    List<ResultColumns> batches = new ArrayList<>();
+    for (int rowCount = 0; rowCount < TASK_ROW_COUNT && !polledBatches.isEmpty(); ) {
+      batches.add(polledBatches.remove());
+      rowCount += batches.getLast().getRowCount();
+    }
+    return batches;
+  }
+
+  private List<ProducerRecord<byte[], byte[]>> encodeBatches(List<ResultColumns> batches) {
+    List<ProducerRecord<byte[], byte[]>> encoded = new ArrayList<>();
+    for (ResultColumns batch : batches) {
+      int endRow = findRow(batch, endOffset);
+      for (int row = 0; row < endRow; row++) {
+        Result result = batch.getResult(row);
+        byte[] key = result.stream().getBytes(UTF_8);
+        if (filter.includesResult(key, result.offset())) {
+          encoded.add(
+              new ProducerRecord<>(topic, null, key, ResultJson.encodeResult(result), headers));
+        } else if (row == endRow - 1) {
+          encoded.add(new ProducerRecord<>(topic, ResultJson.encodeResult(result)));
+        }
       }
     }
     return encoded;

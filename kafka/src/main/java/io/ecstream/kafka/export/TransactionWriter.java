@@ -1,14 +1,13 @@
 package io.ecstream.kafka.export;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.ecstream.kafka.ConnectorListener;
 import io.ecstream.kafka.ConnectorStage;
 import io.ecstream.kafka.KafkaClients;
 import io.ecstream.kafka.TransactionalProducer;
+import io.ecstream.kafka.export.SegmentWriter.Segment;
 import io.ecstream.kafka.sharing.Assignment;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.producer.Producer;
@@ -23,9 +22,8 @@ final class TransactionWriter implements AutoCloseable {
    * The least time from a commit to the next write. A commit returns before the brokers have
    * written its markers, and by default they delay a write that arrives meanwhile by 20 ms.
    */
-  private static final Duration MIN_WRITE_DELAY = Duration.ofMillis(Integer.getInteger("x.delay", 5));
+  private static final Duration MIN_WRITE_DELAY = Duration.ofMillis(5);
 
-  /** After this time, a slow broker's registration no longer delays those of the others. */
   private static final Duration ROUND_TIMEOUT = Duration.ofMillis(100);
 
   @SuppressWarnings("ArrayRecordComponent")
@@ -38,18 +36,17 @@ final class TransactionWriter implements AutoCloseable {
   }
 
   private final Producer<byte[], byte[]> producer;
-  private final ParallelSender sender;
+  private final SegmentWriter segments;
   private final String topic;
   private final Assignment share;
   private final PositionTopic positionTopic;
   private final TransactionLimit limit;
-  private long earliestWriteNanos = System.nanoTime();
 
   TransactionWriter(
       KafkaClients kafka, TopicDescription topic, Assignment share, PositionTopic positionTopic) {
     this.limit = new TransactionLimit(kafka.getTransactionTimeout());
-    this.producer = kafka.createTransactionalProducer(positionTopic.getTransactionalId(share));
-    this.sender = new ParallelSender(producer, share.memberCount());
+    this.producer = kafka.createTransactionalProducer(positionTopic.getTransactionalId(share), topic.partitions().size());
+    this.segments = new SegmentWriter(producer, share.memberCount(), ROUND_TIMEOUT);
     this.share = share;
     this.topic = topic.name();
     this.positionTopic = positionTopic;
@@ -85,19 +82,19 @@ final class TransactionWriter implements AutoCloseable {
           new PartitionRegistration(
               producer.partitionsFor(topic),
               producer.partitionsFor(positionTopic.getPartition().topic()).getFirst().leader());
-      Segment segment = writeSegment(records, registration);
+      Segment segment = segments.writeSegment(records, registration, limit.getMaxBytes());
       while (limit.allowsFurtherSegment(segment.byteCount, System.nanoTime() - startNanos)
           && records.pollRecords(Duration.ZERO)) {
         producer.flush();
         limit.recordSegment(segment.byteCount, System.nanoTime() - segment.startNanos);
         recordCount += segment.recordCount;
-        segment = writeSegment(records, registration);
+        segment = segments.writeSegment(records, registration, limit.getMaxBytes());
       }
       sendPositions(createPositions.apply(segment.lastResult));
       long writtenNanos = System.nanoTime();
       commitUninterruptibly();
       long committedNanos = System.nanoTime();
-      earliestWriteNanos = committedNanos + MIN_WRITE_DELAY.toNanos();
+      segments.delayNextWrite(MIN_WRITE_DELAY);
       limit.recordSegment(segment.byteCount, System.nanoTime() - segment.startNanos);
       return new Transaction(recordCount + segment.recordCount, segment.lastResult, writtenNanos - startNanos, committedNanos - writtenNanos);
     } catch (TimeoutException e) {
@@ -165,83 +162,9 @@ final class TransactionWriter implements AutoCloseable {
         record -> TransactionalProducer.sendRecord(producer, positionTopic.encodeRecord(record)));
   }
 
-  /**
-   * Returns once the producer has accepted records up to the size limit. It collects the first of
-   * them until the earliest write, registers their partitions, and then adds the results that
-   * arrive while they are sent, up to one that needs a further registration.
-   */
-  private Segment writeSegment(ResultRecords records, PartitionRegistration registration)
-      throws InterruptedException {
-    Segment segment = new Segment();
-    do {
-      ProducerRecord<byte[], byte[]> record = segment.takeRecord(records);
-      if (record.key() != null) {
-        int partition = registration.computePartition(record.key());
-        if (registration.needsRound(partition)) {
-          registration.addToRound(partition, record);
-        } else {
-          sender.addRecord(partition, record);
-        }
-      }
-    } while (segment.byteCount < limit.getMaxBytes() && awaitRecord(records));
-    TimeUnit.NANOSECONDS.sleep(earliestWriteNanos - System.nanoTime());
-    sendRounds(registration);
-    sender.startSends();
-    while (segment.byteCount < limit.getMaxBytes() && records.pollRecords(Duration.ZERO)) {
-      byte[] key = records.peekRecord().key();
-      if (key == null) {
-        segment.takeRecord(records);
-        continue;
-      }
-      int partition = registration.computePartition(key);
-      if (registration.needsRound(partition)) {
-        break;
-      }
-      sender.addRecord(partition, segment.takeRecord(records));
-    }
-    sender.awaitSends();
-    return segment;
-  }
-
-  private void sendRounds(PartitionRegistration registration) throws InterruptedException {
-    boolean isFlushed = true;
-    for (List<ProducerRecord<byte[], byte[]>> round : registration.takeRounds()) {
-      round.forEach(record -> TransactionalProducer.sendRecord(producer, record));
-      // A flush has no timeout, and the commit reports the failures.
-      isFlushed = isFlushed && Thread.startVirtualThread(producer::flush).join(ROUND_TIMEOUT);
-    }
-  }
-
-  /** Waits until the earliest write. A record that is already there needs no clock reading. */
-  private boolean awaitRecord(ResultRecords records) throws InterruptedException {
-    return records.pollRecords(Duration.ZERO)
-        || records.pollRecords(
-            Duration.ofNanos(Math.max(0, earliestWriteNanos - System.nanoTime())));
-  }
-
   @Override
   public void close() {
-    sender.close();
+    segments.close();
     KafkaClients.closeTransactionalProducer(producer);
-  }
-
-  /** The part of a transaction between two flushes. */
-  private static final class Segment {
-    private final long startNanos = System.nanoTime();
-    private int recordCount;
-    private long byteCount;
-    private byte[] lastResult = {};
-
-    @CanIgnoreReturnValue
-    ProducerRecord<byte[], byte[]> takeRecord(ResultRecords records) {
-      ProducerRecord<byte[], byte[]> record = records.takeRecord();
-      lastResult = record.value();
-      byteCount += lastResult.length;
-      if (record.key() != null) {
-        recordCount++;
-        byteCount += record.key().length;
-      }
-      return record;
-    }
   }
 }
