@@ -7,10 +7,12 @@ ecstream=bin/ecstream
 config=--config=$work_directory/cluster/cluster.yaml
 TIMEFORMAT='(%1R s, CPU %0U+%0S)'
 
-load_command=("$JAVA_HOME/bin/java" --sun-misc-unsafe-memory-access=allow
+load_java=("$JAVA_HOME/bin/java" --sun-misc-unsafe-memory-access=allow
   --enable-native-access=ALL-UNNAMED -XX:+UseParallelGC -XX:+UseTransparentHugePages
-  -Xms4g -Xmx4g -XX:+AlwaysPreTouch -Dorg.slf4j.simpleLogger.defaultLogLevel=error
-  -cp 'target/launch/lib/*:target/launch/lib/kafka/*' experiments/kafka/KafkaLoad.java)
+  -Dorg.slf4j.simpleLogger.defaultLogLevel=error)
+libraries='target/launch/lib/*:target/launch/lib/kafka/*'
+load_command=("${load_java[@]}" -Xms2g -Xmx2g -XX:+AlwaysPreTouch -cp "$libraries"
+  experiments/kafka/KafkaLoad.java)
 
 run_load() {
   "${load_command[@]}" "$@"

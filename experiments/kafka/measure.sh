@@ -54,6 +54,9 @@ work_directory=$(mktemp --directory "$(realpath "${options[directory]}")/run-XXX
 broker_directory=$(mktemp --directory "${options[broker-directory]}/broker-XXXX")
 source experiments/kafka/functions.sh
 cluster=$work_directory/cluster
+load_class=(-cp "$work_directory/classes:$libraries" KafkaLoad)
+load_command=("${load_java[@]}" "${load_class[@]}")
+timed_load_command=("${load_java[@]}" -Xms4g -Xmx4g -XX:+AlwaysPreTouch "${load_class[@]}")
 readonly START_TIMEOUT_SECONDS=180 RUN_TIMEOUT_SECONDS=3600 SAMPLE_SECONDS=10
 declare -A first_http_ports=([import]=$((port + 100)) [export]=$((port + 110)) [join]=$((port + 120)))
 declare -A part_pids=() http_addresses=()
@@ -157,19 +160,21 @@ report_host() {
         print ""
       }
     }' "$work_directory/ticks" | sort
-  grep -Evh '/s\)$|^live processes|^\{|^Picked up|CONCURRENT_TRANSACTIONS' "$work_directory"/*-[0-9].log 2>/dev/null |
+  grep -Evh '/s\)$|^live processes|^\{|^Picked up|retrying' "$work_directory"/*-[0-9].log 2>/dev/null |
     tail -n 3 | cut -c -200
 }
 
 # The topics "ready" and "done-N" tell all hosts when to start and to stop.
 measure_latency() {
-  local index status=0
+  local index subscription setup_pids=() status=0
   if [[ $host == "${load_hosts[0]}" ]]; then
     for subscription in export:results $(seq -f check-%g 0 $((${#load_hosts[@]} - 1))); do
-      $ecstream subscription create "$config" "$subscription" &>/dev/null
+      $ecstream subscription create "$config" "$subscription" &>/dev/null &
+      setup_pids+=($!)
     done
-    $ecstream subscription delete "$config" default &>/dev/null
     run_load create events,results "$PARTITION_COUNT"
+    wait "${setup_pids[@]}"
+    $ecstream subscription delete "$config" default &>/dev/null
     ! $has_separate_hosts || run_load create ready 1
   else
     run_load await ready $START_TIMEOUT_SECONDS
@@ -178,8 +183,8 @@ measure_latency() {
   start_own_connectors export "${options[exports]}" 0 --topic results
   for index in "${!load_hosts[@]}"; do
     [[ ${load_hosts[index]} == "$host" ]] || continue
-    "${load_command[@]}" latency "$data" "$cluster/cluster.yaml" "$index" ${#load_hosts[@]} \
-      "${http_addresses[import]}" "${http_addresses[export]}" "$@" &
+    "${timed_load_command[@]}" latency "$data" "$cluster/cluster.yaml" "$index" \
+      ${#load_hosts[@]} "${http_addresses[import]}" "${http_addresses[export]}" "$@" &
     part_pids[load]=$!
     break
   done
@@ -203,7 +208,8 @@ measure_join() {
   start_own_connectors join "$host" 0 --topic labelled --events-topic events \
     --results-topic results --labels-topic labels --window 48h --share "$1" \
     --state-directory "$work_directory/state"
-  run_load join "$data" "${part_pids[join]# }" "${http_addresses[join]%,}" "$@" || return
+  "${timed_load_command[@]}" join "$data" "${part_pids[join]# }" "${http_addresses[join]%,}" "$@" ||
+    return
   echo "MiB of state: $(du -sm "$work_directory/state" | cut -f1);" \
     "of changelogs: $(du -cm "$broker_directory"/*/*-changelog-* | tail -n 1 | cut -f1);" \
     "resident: $(($(ps -o rss= -p "${part_pids[join]# }") / 1024))"
@@ -211,6 +217,8 @@ measure_join() {
 
 trap stop_parts EXIT
 $ecstream --version >/dev/null || exit
+"$JAVA_HOME/bin/javac" -proc:none -d "$work_directory/classes" -cp "$libraries" \
+  -sourcepath experiments/kafka experiments/kafka/KafkaLoad.java || exit
 start_own_brokers
 start_own_nodes &>"$work_directory/cluster.log" || {
   tail "$work_directory/cluster.log" >&2

@@ -2,8 +2,6 @@ package io.ecstream.kafka.export;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Iterators;
-import com.google.common.collect.PeekingIterator;
 import io.ecstream.client.EventsSkippedException;
 import io.ecstream.client.Result;
 import io.ecstream.client.ResultColumns;
@@ -13,7 +11,6 @@ import io.ecstream.kafka.format.ResultJson;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -50,7 +47,8 @@ final class ResultRecords implements SegmentWriter.RecordSource {
   private final Queue<ResultColumns> polledBatches = new ArrayDeque<>();
   private final Queue<Future<List<ProducerRecord<byte[], byte[]>>>> encodedBatches =
       new ArrayDeque<>();
-  private PeekingIterator<ProducerRecord<byte[], byte[]>> records = Iterators.peekingIterator(Collections.emptyIterator());
+  private List<ProducerRecord<byte[], byte[]>> records = List.of();
+  private int nextIndex;
 
   /**
    * {@code isSkipped} gets the value of each record once, in order, on the caller's thread. {@code
@@ -75,7 +73,7 @@ final class ResultRecords implements SegmentWriter.RecordSource {
 
   @Override
   public boolean pollRecords(Duration timeout) throws InterruptedException {
-    while (!records.hasNext()) {
+    while (nextIndex == records.size()) {
       if (polledBatches.isEmpty() && hasUnpolledResults()) {
         pollSubscriber(encodedBatches.isEmpty() ? timeout : Duration.ZERO);
       }
@@ -93,7 +91,8 @@ final class ResultRecords implements SegmentWriter.RecordSource {
               ? KafkaClients.awaitResult(encodedBatches.remove())
               : encodeBatches(ownBatches);
       encoded.removeIf(record -> isSkipped.test(record.value()));
-      records = Iterators.peekingIterator(encoded.iterator());
+      records = encoded;
+      nextIndex = 0;
     }
     return true;
   }
@@ -101,19 +100,19 @@ final class ResultRecords implements SegmentWriter.RecordSource {
   /** A record without a key is the last of a batch, and the filter omits it. Do not send it. */
   @Override
   public ProducerRecord<byte[], byte[]> takeRecord() {
-    return records.next();
+    return records.get(nextIndex++);
   }
 
   @Override
   public ProducerRecord<byte[], byte[]> peekRecord() {
-    return records.peek();
+    return records.get(nextIndex);
   }
 
   boolean isExhausted() {
     return !hasUnpolledResults()
         && polledBatches.isEmpty()
         && encodedBatches.isEmpty()
-        && !records.hasNext();
+        && nextIndex == records.size();
   }
 
   private void pollSubscriber(Duration timeout) throws InterruptedException {

@@ -5,8 +5,8 @@ import java.time.Duration;
 /**
  * The size of a segment, which is the part of a transaction between two flushes. It follows the
  * measured write rate, so that a transaction takes about a tenth of its timeout under a quota or on
- * a slow network. A limit on the elapsed time would not do, since the producer buffers 32 MiB or more
- * without blocking.
+ * a slow network. A limit on the elapsed time would not do, since the producer buffers 32 MiB or
+ * more without blocking.
  */
 final class TransactionLimit {
   private static final long MIN_BYTES = 32 << 10;

@@ -45,7 +45,9 @@ final class TransactionWriter implements AutoCloseable {
   TransactionWriter(
       KafkaClients kafka, TopicDescription topic, Assignment share, PositionTopic positionTopic) {
     this.limit = new TransactionLimit(kafka.getTransactionTimeout());
-    this.producer = kafka.createTransactionalProducer(positionTopic.getTransactionalId(share), topic.partitions().size());
+    this.producer =
+        kafka.createTransactionalProducer(
+            positionTopic.getTransactionalId(share), topic.partitions().size());
     this.segments = new SegmentWriter(producer, share.memberCount(), ROUND_TIMEOUT);
     this.share = share;
     this.topic = topic.name();
@@ -96,7 +98,11 @@ final class TransactionWriter implements AutoCloseable {
       long committedNanos = System.nanoTime();
       segments.delayNextWrite(MIN_WRITE_DELAY);
       limit.recordSegment(segment.byteCount, System.nanoTime() - segment.startNanos);
-      return new Transaction(recordCount + segment.recordCount, segment.lastResult, writtenNanos - startNanos, committedNanos - writtenNanos);
+      return new Transaction(
+          recordCount + segment.recordCount,
+          segment.lastResult,
+          writtenNanos - startNanos,
+          committedNanos - writtenNanos);
     } catch (TimeoutException e) {
       throw new TimeoutException(
           "a transaction on topic '%s' timed out; check that the brokers are reachable and that the topic exists"

@@ -69,7 +69,11 @@ public final class KafkaImporter implements AutoCloseable {
       throw e;
     }
     this.inspector = new ProducerInspector(cluster);
-    this.fetchCheck = new FetchCheck(inspector::fetchLatestJob, cursors.getTopic()::fetchPartitionCount, listener::onWarning);
+    this.fetchCheck =
+        new FetchCheck(
+            inspector::fetchLatestJob,
+            cursors.getTopic()::fetchPartitionCount,
+            listener::onWarning);
   }
 
   /** Runs until the import fails or, if the options say so, has reached the end. */
@@ -214,9 +218,11 @@ public final class KafkaImporter implements AutoCloseable {
               cursors.getGroupId(origin).getShardProducerId(shard),
               format.computeHash());
       ImportServices services =
-          new ImportServices(kafka, cursors.getTopic(), options, fetchCheck, letterWriter, listener);
+          new ImportServices(
+              kafka, cursors.getTopic(), options, fetchCheck, letterWriter, listener);
       try (letterWriter;
-          TopicReader reader = new TopicReader(services, shard, position, decoder, jobs.getLast())) {
+          TopicReader reader =
+              new TopicReader(services, shard, position, decoder, jobs.getLast())) {
         reader.startReaders();
         new StepSender(producer, position, listener).sendRecords(reader, options.stopsAtEnd());
         return !reader.isJobOutdated();

@@ -77,7 +77,8 @@ final class StepQueue {
       int permitCount = (int) Math.min(byteCount, MAX_QUEUED_BYTES);
       freeBytes.acquire(permitCount);
       Future<DecodedStep> decoding =
-          CompletableFuture.supplyAsync(() -> decodeStep(stepRecords, permitCount, fetchedNanos), DECODERS);
+          CompletableFuture.supplyAsync(
+              () -> decodeStep(stepRecords, permitCount, fetchedNanos), DECODERS);
       steps.add(new PendingStep(decoding, fetchedNanos));
     }
   }
@@ -107,14 +108,18 @@ final class StepQueue {
 
   private void addDecodedStep(ImportStep step, int byteCount) {
     long nowNanos = System.nanoTime();
-    steps.add(new PendingStep(CompletableFuture.completedFuture(new DecodedStep(step, byteCount, nowNanos)), nowNanos));
+    steps.add(
+        new PendingStep(
+            CompletableFuture.completedFuture(new DecodedStep(step, byteCount, nowNanos)),
+            nowNanos));
   }
 
   /**
    * Frees the bytes that packing saves. The limit then covers about ten times as many events, which
    * the readers need while the sending thread checks the topic id and the job.
    */
-  private DecodedStep decodeStep(List<ConsumerRecord<byte[], ByteBuffer>> records, int byteCount, long fetchedNanos) {
+  private DecodedStep decodeStep(
+      List<ConsumerRecord<byte[], ByteBuffer>> records, int byteCount, long fetchedNanos) {
     ImportStep step = decoder.decodeRecords(records);
     listener.onStageEnd(ConnectorStage.DECODE, System.nanoTime() - fetchedNanos);
     // A skipped record retains its fetched bytes.

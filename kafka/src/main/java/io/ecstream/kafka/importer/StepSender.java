@@ -63,7 +63,8 @@ final class StepSender {
       long startNanos = System.nanoTime();
       producer
           .send(step.request(), updateSentCursor())
-          .thenRun(() -> {
+          .thenRun(
+              () -> {
                 listener.onStageEnd(ConnectorStage.COMMIT, System.nanoTime() - startNanos);
                 listener.onCommit(eventCount);
               });
