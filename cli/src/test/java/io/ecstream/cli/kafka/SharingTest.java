@@ -22,6 +22,9 @@ class SharingTest extends KafkaFixture {
         secondImport.waitForMetric("records_total", "[1-9][0-9]*");
         secondExport.waitForMetric("processes", "2");
         secondExport.waitForMetric("shards", "4");
+        firstExport.waitForMetric("records_total", "[1-9][0-9]*");
+        assertStages(secondImport, "fetch", "decode", "check", "commit");
+        assertStages(firstExport, "write", "commit");
 
         for (int pauseCount = 0; pauseCount < 2; pauseCount++) {
           sendSignal(firstImport.process(), "STOP");
@@ -90,5 +93,13 @@ class SharingTest extends KafkaFixture {
                         .distinct()
                         .count()
                     == 3);
+  }
+
+  private static void assertStages(MonitoredProcess connector, String... stages) throws Exception {
+    String metrics = connector.fetchPath("/metrics").body();
+    for (String stage : stages) {
+      assertThat(metrics)
+          .containsPattern("stage_seconds_count\\{.*stage=\"%s\".*} [1-9]".formatted(stage));
+    }
   }
 }
