@@ -58,15 +58,13 @@ def select_parts(
             batch,
             range(batch.first_offset, batch.first_offset + _count_rows(batch)),
             0,
-            streams.add_column(batch.indexed_streams, _count_rows(batch))
-            if batch.indexed_streams
-            else None,
+            _add_streams(batch, streams),
         )
         for batch in response.batches
     ]
     if (filtered := response.filtered).HasField("rows"):
         offsets = unpack_integers(filtered.offsets, _count_rows(filtered.rows))
-        parts.append(ResultPart(filtered, offsets))
+        parts.append(ResultPart(filtered, offsets, 0, _add_streams(filtered.rows, streams)))
     return [
         part
         if part.offsets[0] >= first_offset
@@ -74,6 +72,11 @@ def select_parts(
         for part in parts
         if part.offsets[-1] >= first_offset
     ]
+
+
+def _add_streams(batch: ResultBatch, streams: TextDictionary) -> IndexedText | None:
+    column = batch.indexed_streams
+    return streams.add_column(column, _count_rows(batch)) if column else None
 
 
 def _count_rows(batch: ResultBatch) -> int:

@@ -1,7 +1,9 @@
 package io.ecstream.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import io.ecstream.cli.csv.ResultFormat;
 import io.ecstream.client.AdminClient;
 import io.ecstream.client.BackupReader;
 import io.ecstream.config.NodeConfig;
@@ -16,6 +18,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -50,7 +53,9 @@ class BackupCommandsTest {
   void restoresTwoSinkPairsWithZonesAndTlsAtOneOffset() throws Exception {
     runner.runSuccessfully(
         "cluster start cluster --job job.yaml --code 1+0 --zones 3 --sinks 4 --tls");
+    runner.runSuccessfully("subscription create" + formatConfigOption() + "--shards 2 shared");
     produceEvents(1000);
+    consumeShards(500);
     runner.runSuccessfully("consume" + formatConfigOption() + "--output results.csv --count 333");
     runner.runSuccessfully("model freeze" + formatConfigOption());
     runner.runSuccessfully("model unfreeze" + formatConfigOption());
@@ -58,6 +63,11 @@ class BackupCommandsTest {
     String expectedModel =
         runner.runSuccessfully("model export --with-state" + formatConfigOption());
     String expectedProducers = runner.runSuccessfully("producer list" + formatConfigOption());
+    await()
+        .until(
+            () ->
+                listSubscriptions().getSubscriptions(1).getShardsList().stream()
+                    .anyMatch(shard -> shard.getLag() == 0));
     ListSubscriptionsResponse expectedSubscriptions = listSubscriptions();
     List<ModelSummary> expectedChanges = listChanges();
     openCluster().killNodes(List.of("sink-0", "controller-1"));
@@ -90,6 +100,10 @@ class BackupCommandsTest {
     assertThat(listSubscriptions().getNextOffset()).isEqualTo(3000);
     runner.runSuccessfully("consume" + formatConfigOption() + "--output results.csv --count 3000");
     runner.runSuccessfully("replay --job job.yaml --input events.csv --results results.csv");
+    assertThat(consumeShards(3000))
+        .containsExactlyInAnyOrder(
+            Files.readString(directory.resolve("results.csv")),
+            ResultFormat.DEFAULT.getHeaderLine());
     assertThat(Files.readAllLines(directory.resolve("results.csv")).subList(0, 2001))
         .isEqualTo(Files.readAllLines(directory.resolve("discarded.csv")).subList(0, 2001));
     assertThat(Files.readString(directory.resolve("backup"), StandardCharsets.ISO_8859_1))
@@ -147,6 +161,18 @@ class BackupCommandsTest {
             .mapToObj(index -> "s,%d,%d,%d\n".formatted(index, index % 2, index % 7))
             .collect(Collectors.joining("", "stream,event_id,label,x\n", "")));
     runner.runSuccessfully("produce" + formatConfigOption() + "events.csv");
+  }
+
+  /** Returns the output of each shard. One has the only stream, and the other none. */
+  private List<String> consumeShards(int count) throws Exception {
+    List<String> outputs = new ArrayList<>();
+    for (int index = 0; index < 2; index++) {
+      runner.runSuccessfully(
+          "consume%1$s--subscription shared --shard %2$d --output shard-%2$d.csv --count %3$d"
+              .formatted(formatConfigOption(), index, count));
+      outputs.add(Files.readString(directory.resolve("shard-" + index + ".csv")));
+    }
+    return outputs;
   }
 
   private ListSubscriptionsResponse listSubscriptions() throws InterruptedException {

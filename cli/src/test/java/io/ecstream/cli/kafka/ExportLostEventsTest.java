@@ -21,13 +21,26 @@ class ExportLostEventsTest extends KafkaFixture {
     sendToCluster(0);
     runSuccessfully(listExportArguments("--count=1"));
     consumeResults("default");
+    runSuccessfully("subscription", "create", cluster.getConfigOption(), "--at-end", "shared");
     LostInput.loseEvents(cluster, "producer", List.of(createEvent(1), createEvent(2)));
     runForFailure("cluster", "start", clusterDirectory);
     assertThat(runForFailure(listExportArguments("--count=3"))).contains("DATA_LOSS", "is lost");
 
     runSuccessfully("cluster", "skip-lost", clusterDirectory);
 
-    sendToCluster(3);
+    // Only one of two exports gets the next result, but the shards of both must pass the lost
+    // events.
+    Object[] shared = listArguments("export", inputTopic, "--subscription=shared", "--count=4");
+    try (var first = MonitoredProcess.startCommand(shared);
+        var second = MonitoredProcess.startCommand(shared)) {
+      first.waitForMetric("shards", "4");
+      second.waitForMetric("shards", "4");
+      sendToCluster(3);
+      assertThat(first.process().process().waitFor()).isZero();
+      assertThat(second.process().process().waitFor()).isZero();
+    }
+    assertThat(listEventIds(readValues(listPartitions(inputTopic)))).containsExactly(3L);
+    assertThat(cluster.getPosition("shared")).isEqualTo(4);
     assertThat(runSuccessfully(listExportArguments("--count=4")).errors())
         .contains("offsets 1-2 are skipped");
     sendToCluster(4);

@@ -4,7 +4,10 @@ import static io.ecstream.server.runtime.Timeouts.CLIENT_HEARTBEAT_INTERVAL_NANO
 import static io.ecstream.server.runtime.Timeouts.FILTER_POLL_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.SPARSE_HEARTBEAT_INTERVAL_NANOS;
 
+import io.ecstream.packing.IndexedTextEncoder;
+import io.ecstream.protocol.EventPacker;
 import io.ecstream.protocol.v1.FilteredResults;
+import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
 import io.ecstream.server.metadata.MetadataState;
@@ -16,6 +19,7 @@ import io.ecstream.server.runtime.ResponseStream;
 import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends each subscriber with a filter the matching results, and the offset that was scanned. A scan
@@ -29,6 +33,9 @@ final class FilteredFeeds {
     final ResponseStream<SubscribeResponse> stream;
     final Interval heartbeatInterval;
     final ResponseSizeLimit sizeLimit = new ResponseSizeLimit();
+
+    /** Null if the rows are sent unpacked, which costs a small share of the streams less. */
+    final @Nullable IndexedTextEncoder streamEncoder;
 
     /** The next_offset of the last response. No result from here up to nextOffset matches. */
     long sentOffset;
@@ -47,6 +54,12 @@ final class FilteredFeeds {
       this.reader = reader;
       this.stream = stream;
       sentOffset = firstOffset;
+      streamEncoder =
+          filter.hasLargeShare()
+                  && request.getAcceptsPackedEvents()
+                  && request.getAcceptsIndexedStreams()
+              ? new IndexedTextEncoder()
+              : null;
       heartbeatInterval =
           Interval.ofNanos(
               request.getAcceptsSparseHeartbeats()
@@ -62,6 +75,17 @@ final class FilteredFeeds {
     @Override
     int getMaxSelectionBytes() {
       return Math.min(sizeLimit.getMaxBytes(), stream.getMaxResponseBytes());
+    }
+
+    @Override
+    FilteredResults encodeResults(FilteredResults results) {
+      if (streamEncoder == null || !results.hasRows()) {
+        return results;
+      }
+      ResultBatch rows = results.getRows();
+      ResultBatch packed =
+          rows.toBuilder().setPackedEvents(EventPacker.packEvents(rows.getEvents())).build();
+      return results.toBuilder().setRows(EventPacker.indexStreams(packed, streamEncoder)).build();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.ecstream.server.results;
 
+import io.ecstream.protocol.v1.FilteredResults;
 import io.ecstream.server.metadata.SubscriptionFilter;
 
 /** The progress of one filter through the results, which a {@link ScanScheduler} advances. */
@@ -25,6 +26,11 @@ abstract class ScanCursor {
 
   /** Returns the {@link FilterScan.Query#maxBytes} of the next selection. */
   abstract int getMaxSelectionBytes();
+
+  /** Called on a worker thread during each scan, for the results of {@link #handleSelection}. */
+  FilteredResults encodeResults(FilteredResults results) {
+    return results;
+  }
 
   /**
    * Called on the role thread, after {@code nextOffset} has moved to the end of {@code selection}.

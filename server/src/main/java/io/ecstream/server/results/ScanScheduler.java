@@ -227,7 +227,9 @@ final class ScanScheduler {
     environment.compute(
         () -> {
           FilterIndex index = newFilters.isEmpty() ? previousIndex : new FilterIndex(newFilters);
-          return new ScanOutput(index, new FilterScan(index, queries).scanBatches(batches));
+          return new ScanOutput(
+              index,
+              encodeSelections(members, new FilterScan(index, queries).scanBatches(batches)));
         },
         output -> {
           cachedIndex = newFilters.isEmpty() ? cachedIndex : output.index();
@@ -240,6 +242,20 @@ final class ScanScheduler {
           completion.handleEnd(isComplete);
           deliverSelections(members, output.selections(), isComplete);
         });
+  }
+
+  private static List<FilterScan.Selection> encodeSelections(
+      List<? extends ScanCursor> members, List<FilterScan.Selection> selections) {
+    List<FilterScan.Selection> encoded = new ArrayList<>(selections.size());
+    for (int index = 0; index < members.size(); index++) {
+      FilterScan.Selection selection = selections.get(index);
+      encoded.add(
+          new FilterScan.Selection(
+              members.get(index).encodeResults(selection.results()),
+              selection.endOffset(),
+              selection.isStoppedAtMatch()));
+    }
+    return encoded;
   }
 
   private void deliverSelections(

@@ -33,7 +33,8 @@ final class Workload {
   Workload(SimulatedCluster cluster, Kind kind, TimingChecker timing, Variant variant) {
     EventGenerator generator =
         variant == Variant.PACKABLE_EVENTS
-                || (variant == Variant.STREAM_FILTERS && kind == Kind.CHAOS)
+                || ((variant == Variant.STREAM_FILTERS || variant == Variant.SHARDS)
+                    && kind == Kind.CHAOS)
             ? new PackableEventGenerator(cluster.random, cluster.config.job())
             : new EventGenerator(cluster.random, cluster.config.job());
     if (kind == Kind.BACKPRESSURE) {

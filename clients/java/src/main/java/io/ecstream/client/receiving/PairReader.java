@@ -178,7 +178,7 @@ final class PairReader {
   boolean handleResponse(SinkCall call, SubscribeResponse response, long nowMillis) {
     call.offset = response.getNextOffset();
     boolean isDuplicate = call.offset <= getNextOffset();
-    if (!isDuplicate || !response.hasFiltered()) {
+    if (!isDuplicate || !response.getFiltered().getRows().hasEvents()) {
       output.addResults(ResultDecoder.decodeResults(response, getNextOffset(), call.streamDecoder));
     }
     if (response.getIsNotice() || isDuplicate) {

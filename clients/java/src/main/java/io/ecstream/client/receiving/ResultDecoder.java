@@ -41,7 +41,7 @@ final class ResultDecoder {
   static List<ResultRun> decodeResults(
       SubscribeResponse response, long firstOffset, StreamIndexDecoder streamDecoder) {
     if (response.hasFiltered()) {
-      return splitRuns(response.getFiltered(), firstOffset);
+      return splitRuns(response.getFiltered(), firstOffset, streamDecoder);
     }
     List<ResultRun> runs = new ArrayList<>();
     for (ResultBatch received : response.getBatchesList()) {
@@ -55,11 +55,13 @@ final class ResultDecoder {
     return runs;
   }
 
-  private static List<ResultRun> splitRuns(FilteredResults results, long firstOffset) {
+  private static List<ResultRun> splitRuns(
+      FilteredResults results, long firstOffset, StreamIndexDecoder streamDecoder) {
     if (!results.hasRows()) {
       return List.of();
     }
-    int rowCount = Columns.countResults(results.getRows());
+    ResultBatch received = EventPacker.unpackResults(streamDecoder.decodeBatch(results.getRows()));
+    int rowCount = Columns.countResults(received);
     LongBuffer offsets = unpackIntegers(results.getOffsets(), rowCount);
     int row = 0;
     while (row < rowCount && offsets.get(row) < firstOffset) {
@@ -68,7 +70,7 @@ final class ResultDecoder {
     if (row == rowCount) {
       return List.of();
     }
-    ResultRun.Rows rows = new ResultRun.Rows(results.getRows());
+    ResultRun.Rows rows = new ResultRun.Rows(received);
     LongBuffer batches = unpackIntegers(results.getBatches(), rowCount);
     LongBuffer modelVersions = unpackIntegers(results.getModelVersions(), rowCount);
     List<ResultRun> runs = new ArrayList<>(rowCount - row);
