@@ -24,7 +24,7 @@ final class HashLayout {
   private static final long NO_KEY = 0;
 
   /** The size of a region is a multiple of this. */
-  private static final int REGION_ALIGNMENT = 8;
+  private static final int REGION_ALIGNMENT = TableEditor.BLOCK_SIZE;
 
   /** A hashed column. Its regions have the numbers from {@code firstRegion}. */
   record Column(int featureIndex, long seed, int regionCount, int firstRegion) {

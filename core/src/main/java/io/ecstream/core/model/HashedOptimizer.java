@@ -95,10 +95,9 @@ final class HashedOptimizer {
   }
 
   private void eraseRegion(TableEditor editor, int region) {
-    int start = layout.regionStarts[region];
-    for (int index = start; index < start + layout.regionSizes[region]; index++) {
-      editor.setEntry(index, 0);
-    }
+    int firstBlock = layout.regionStarts[region] / TableEditor.BLOCK_SIZE;
+    editor.eraseBlocks(
+        firstBlock, firstBlock + layout.regionSizes[region] / TableEditor.BLOCK_SIZE);
   }
 
   private static int findSmallest(double[] values, int start, int end) {

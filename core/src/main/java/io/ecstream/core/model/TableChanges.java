@@ -1,6 +1,7 @@
 package io.ecstream.core.model;
 
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 
 /**
  * The difference between two versions of a {@link WeightTable}: for each changed entry, the
@@ -51,6 +52,13 @@ final class TableChanges {
   void applyTo(long[] entries) {
     for (int position = 0; position < indexes.length; position++) {
       entries[indexes[position]] ^= masks[position];
+    }
+  }
+
+  /** Sets the bit of each block that has a changed entry. */
+  void markBlocks(BitSet blocks) {
+    for (int index : indexes) {
+      blocks.set(index / TableEditor.BLOCK_SIZE);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.ecstream.core.model;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.locks.ReentrantLock;
@@ -53,7 +54,11 @@ final class VersionList {
     private final long[] entries;
     private Version version;
 
-    private Cursor(long[] entries, Version version) {
+    /** As in {@link TableEditor}; null for an array that no update writes. */
+    private final @Nullable BitSet usedBlocks;
+
+    private Cursor(long[] entries, @Nullable BitSet usedBlocks, Version version) {
+      this.usedBlocks = usedBlocks;
       this.entries = entries;
       this.version = version;
     }
@@ -64,9 +69,7 @@ final class VersionList {
       try {
         boolean isForward = version.positionBytes < target.positionBytes;
         visitChanges(
-            isForward ? version : target,
-            isForward ? target : version,
-            changes -> changes.applyTo(entries));
+            isForward ? version : target, isForward ? target : version, this::applyChanges);
         version = target;
         return reader.apply(entries);
       } finally {
@@ -74,11 +77,18 @@ final class VersionList {
       }
     }
 
+    private void applyChanges(TableChanges changes) {
+      changes.applyTo(entries);
+      if (usedBlocks != null) {
+        changes.markBlocks(usedBlocks);
+      }
+    }
+
     private void limitLag(Version latest) {
       if (lock.tryLock()) {
         try {
           while (latest.positionBytes - version.positionBytes > MAX_LAG_BYTES) {
-            version.getLink().changes().applyTo(entries);
+            applyChanges(version.getLink().changes());
             version = version.getLink().next();
           }
         } finally {
@@ -91,14 +101,18 @@ final class VersionList {
   final Cursor training;
   final Cursor scoring;
 
+  /** Those of {@link #training}, whose lock guards them. */
+  final BitSet usedBlocks = new BitSet();
+
   /** Whether the list keeps its one version, and so needs one array. */
   final boolean isSealed;
 
   /** Takes ownership of {@code entries}, which are those of {@code first}. */
   VersionList(long[] entries, Version first, boolean isSealed) {
     this.isSealed = isSealed;
-    training = new Cursor(entries, first);
-    scoring = isSealed ? training : new Cursor(entries.clone(), first);
+    usedBlocks.set(0, entries.length / TableEditor.BLOCK_SIZE);
+    training = new Cursor(entries, usedBlocks, first);
+    scoring = isSealed ? training : new Cursor(entries.clone(), null, first);
   }
 
   /** Returns the changes from {@code start} to {@code end}, or empty if that is no later one. */
@@ -138,7 +152,7 @@ final class VersionList {
   @Nullable Version tryAppendApplied(Version previous, TableChanges changes, long id) {
     Version next = tryAppend(previous, changes, id);
     if (next == null) {
-      changes.applyTo(training.entries);
+      training.applyChanges(changes);
     } else {
       training.version = next;
     }

@@ -2,6 +2,7 @@ package io.ecstream.core.model;
 
 import io.ecstream.core.numeric.LittleEndian;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -93,10 +94,17 @@ public final class WeightTable {
     return target.flip();
   }
 
-  /** Throws {@link IllegalArgumentException} if {@code bytes} are no changes of such a table. */
+  /**
+   * Returns the later version in arrays of its own, since the training of this one may continue.
+   *
+   * @throws IllegalArgumentException if {@code bytes} are no changes of such a table
+   */
   public WeightTable applyEncodedChanges(ByteBuffer bytes) {
     TableChanges changes = TableChanges.readFrom(LittleEndian.viewBytes(bytes), reference.size());
-    return updateEntries(changes::applyTo);
+    long[] entries = copyEntries();
+    TableEditor editor = new TableEditor(entries, new BitSet(), reference);
+    changes.applyTo(editor);
+    return wrapEntries(entries, editor.getReference(), /* isDetached= */ false);
   }
 
   /** Returns the changes from {@code previous}, or null unless one update separates them. */
@@ -148,7 +156,7 @@ public final class WeightTable {
         list.training.readEntries(
             version,
             entries -> {
-              TableEditor editor = new TableEditor(entries, reference);
+              TableEditor editor = new TableEditor(entries, list.usedBlocks, reference);
               edit.accept(editor);
               TableChanges changes = editor.getChanges();
               TableReference next = editor.getReference();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -123,6 +124,15 @@ class WeightTableTest {
   private WeightTable updateRandomly(WeightTable table, long[] entries) {
     return table.updateEntries(
         editor -> {
+          if (random.nextInt(5) == 0) {
+            int firstBlock = random.nextInt(SIZE / TableEditor.BLOCK_SIZE - 8);
+            editor.eraseBlocks(firstBlock, firstBlock + 8);
+            Arrays.fill(
+                entries,
+                firstBlock * TableEditor.BLOCK_SIZE,
+                (firstBlock + 8) * TableEditor.BLOCK_SIZE,
+                0);
+          }
           for (int count = random.nextInt(1, 20); count > 0; count--) {
             int index = random.nextInt(SIZE);
             entries[index] = random.nextInt(4) == 0 ? 0 : random.nextLong();

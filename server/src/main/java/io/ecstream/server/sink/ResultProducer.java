@@ -334,7 +334,8 @@ final class ResultProducer {
         && !isSurveyOpen()
         && store.findGap(checkpoint.getNextOffset()) >= peerCheckpoint.getNextOffset()) {
       Checkpoint loaded =
-          peerCheckpoints.selectCheckpoint(peerCheckpoint, pair.getPeerId(), nowNanos);
+          peerCheckpoints.selectCheckpoint(
+              peerCheckpoint, checkpoint.getNextBatch(), pair.getPeerId(), nowNanos);
       if (loaded.getNextBatch() > checkpoint.getNextBatch()) {
         skipToCheckpoint(loaded, nowNanos);
       }

@@ -7,7 +7,6 @@ import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.metadata.TableRegistry;
 import io.ecstream.server.metadata.TableRules;
-import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.wire.Checkpoint;
 
 /**
@@ -17,9 +16,13 @@ import io.ecstream.server.wire.Checkpoint;
 public final class PeerCheckpoints {
   private final MetadataReplica replica;
   private final TableLoader loader;
-  private final Interval loadInterval = Interval.ofNanos(PROGRESS_REPORT_INTERVAL_NANOS);
-  private Checkpoint loadedCheckpoint = Checkpoint.getDefaultInstance();
+
   private boolean isLoading;
+
+  /** A shipped checkpoint whose table is being loaded, or that the own chain may still reach. */
+  private Checkpoint awaitedCheckpoint = Checkpoint.getDefaultInstance();
+
+  private long awaitStartNanos;
 
   public PeerCheckpoints(MetadataReplica replica, TableLoader loader) {
     this.replica = replica;
@@ -28,31 +31,28 @@ public final class PeerCheckpoints {
 
   /**
    * Returns {@code shipped} if this sink can continue from it. Otherwise starts to load its table,
-   * and returns an earlier shipped checkpoint that it can continue from, or the initial one.
+   * and returns an earlier shipped checkpoint that it can continue from, or the initial one. This
+   * sink's own checkpoint is at {@code ownBatch}.
    */
-  public Checkpoint selectCheckpoint(Checkpoint shipped, String peerId, long nowNanos) {
+  public Checkpoint selectCheckpoint(
+      Checkpoint shipped, long ownBatch, String peerId, long nowNanos) {
     if (isAdoptable(shipped)) {
       return shipped;
     }
-    TableReference table = TableRegistry.findReference(shipped.getModel());
-    // The poll that follows a load adopts its checkpoint, so that the next load starts from it.
-    Checkpoint loaded = loadedCheckpoint;
-    loadedCheckpoint = Checkpoint.getDefaultInstance();
-    if (loaded.getNextBatch() > 0 && isAdoptable(loaded)) {
-      return loaded;
+    boolean isAwaitedAhead = awaitedCheckpoint.getNextBatch() > ownBatch;
+    if (isAwaitedAhead && isAdoptable(awaitedCheckpoint)) {
+      return awaitedCheckpoint;
     }
-    if (table != null
-        && !loader.isInMemory(shipped.getModel())
-        && !isLoading
-        && loadInterval.tryRestart(nowNanos)) {
-      isLoading = true;
-      loader.loadVersion(
-          table,
-          peerId,
-          () -> {
-            isLoading = false;
-            loadedCheckpoint = shipped;
-          });
+    // A load costs more than a short delay, in which the own chain usually arrives.
+    boolean isLate = isAwaitedAhead && nowNanos - awaitStartNanos >= PROGRESS_REPORT_INTERVAL_NANOS;
+    if (!isLoading && (isLate || !isAwaitedAhead)) {
+      awaitedCheckpoint = shipped;
+      awaitStartNanos = nowNanos;
+      TableReference table = TableRegistry.findReference(shipped.getModel());
+      if (isLate && table != null && !loader.isInMemory(shipped.getModel())) {
+        isLoading = true;
+        loader.loadVersion(table, peerId, () -> isLoading = false);
+      }
     }
     return Checkpoint.getDefaultInstance();
   }

@@ -1,0 +1,84 @@
+# Large models
+
+## Problem
+
+[Hashed weights](hashed-columns.md) were in every checkpoint, and a checkpoint enters the Raft log every 50 ms. That ended at 2^14 weights, which cannot tell 100,000 customers apart.
+
+## The default size
+
+`ecstream run`, one deterministic run each. The flights have their labels 4 hours late. The customers are 3 million rows of `experiments/large-models/write-customers.py`:
+100,000 customers with an effect each, and a date that expires, which takes half of the table.
+
+| `hash_bits` | Flights with text | Customers | Full table on disk | Heap per sink |
+| --- | --- | --- | --- | --- |
+| 14 | 0.4856 | 0.6549 | 0.15 MB | 3 MiB |
+| 18 | 0.4854 | 0.5972 | 2.4 MB | 40 MiB |
+| **20** | 0.4854 | 0.5841 | 9.4 MB | 160 MiB |
+| 22 | 0.4854 | 0.5802 | 38 MB | 640 MiB |
+
+The base rate gives 0.6931 on the customers. 20 has 97% of the gain of 22, and fits the smallest heap that the launcher gives a sink. 18 has 85%.
+
+An entry became two float32 values instead of two float64, which halves the arrays, the snapshots and the cache misses. The flights at 14 bits have the same 0.4856 as before.
+A multiple of 2^-24 stays one when it is rounded to float32, so the sums stay exact.
+
+## Versions in memory
+
+Up to 1,024 versions are in flight, and workers score with them in any order. The first two rows are estimates for 2^22 weights, and were not built.
+
+| Option | Assessment |
+| --- | --- |
+| A third level of copy-on-write chunks | About 1.2 kB copied per changed entry: 540 MB/s of garbage at the main job's rate with 2% labels, and four dependent loads per lookup |
+| One array, and a micro-batch's lookups before its update | Puts the lookups of all events on the serial chain, and makes the chain wait for manifests that it does not need |
+| **Two arrays that move between versions** | A version holds the exclusive or of each changed entry, 12 bytes, so the same changes lead forward and back. A model stays an immutable value, and the chain, the decoder and `replay` are almost unchanged |
+
+One array for both would move by the whole window for every run. Links point only forward, so old versions are ordinary garbage. The price is that a version which is kept retains all later changes: `replay` detaches its rollback targets, and an array that nothing reads is dragged along.
+
+`TableBenchmark` gives one thread's CPU time for 5 columns and 10 crosses with every event labelled. The machine was overloaded by other work, and repeats of one setting differed by up to a factor of 2.
+
+| `hash_bits` | Scoring, ns per event | Training, ns per event | Changes, bytes per event | Snapshot |
+| --- | --- | --- | --- | --- |
+| 14 | 144 | 535 | 94 | 0.15 MB in 1 ms |
+| 18 | 212 | 672 | 107 | 2.4 MB in 7 ms |
+| 20 | 378 | 1,023 | 107 | 7.4 MB in 22 ms |
+| 22 | 268 to 560 | 755 to 1,457 | 107 | 12 MB in 21 to 74 ms |
+
+Training is serial, so these put the limit with every event labelled near 1 million events/s. Its floor is the 9 distinct entries that an event changes, each a cache miss, a square root and two divisions.
+Separate loops for the loads, the arithmetic and the stores gave 775 to 1,400 ns against 924 to 1,224, which is within the noise.
+
+A profile of a sink with every event labelled showed two further costs:
+
+- **Erasing a region** read all of its 4 MB, and `bench` erases many per second. A bitmap of used cache lines now limits that to what was written.
+- **A sink that was only slow** fetched the other's changes as soon as it was 30 ms behind, which took 8% of its CPU time and the lock of its own training. It now waits 50 ms for its own chain, and applies fetched changes to a copy.
+
+## Checkpoints
+
+| Option | Assessment |
+| --- | --- |
+| A snapshot and a log of changes, with a checkpoint every 50 ms | Two kinds of stored object, chains that the history pins, compaction, and 160 MB/s of changes to two zones with every event labelled |
+| **Snapshots only, less often** | The retained input already is a durable log of the changes. A table is one object, named by its digest, so checkpoints, history, imports, skips and backups all hold the same 16-byte reference, and a restore or a skip cannot confuse two tables |
+
+The costs are more retained input, up to 8 times the table, and a longer recomputation after both sinks restart. The same ratio bounds the snapshots at an eighth of the payload's bytes per copy.
+
+The digest is a sum over the entries, so an update maintains it at the cost of its changes. Every snapshot and fetch is checked against it.
+
+**Who has a copy is in the log**, as for results, because the rule that accepts a checkpoint must be deterministic. **Three copies**, although two zones make a table safe: the model used to survive the loss of both sinks, and still does.
+Sources hold copies too, or the checkpoint would stop with one of two sinks down.
+
+A sink adopts the cluster's checkpoint at once and lets its chain wait for the table, which is durable. It adopts the other sink's only after loading it, since that table may have no other copy.
+
+## Faults
+
+The simulation checks that two zones have synced every table that the committed log refers to, and that no node deletes a copy that the log counts. It found two errors, both with reads that fail while every node restarts:
+
+- Recovery deleted the readable parts of an incomplete table, although a later start could have read the rest. They now stay until the table is replaced or released.
+- A rollback was refused for good, as lost, while the copies were only unreadable. It now fails with a retryable error.
+
+`experiments/large-models/lose-disks` erases a training sink's disk and later kills every process, under load with 2^22 weights. It then takes a backup and restores it. `replay` agreed with all 1,200,000 results.
+Killing processes keeps the page cache, so unsynced writes are lost only in the simulation.
+
+With a full table of 2^22 and sinks of 640 MiB, on the overloaded machine, an export with the state took 5 to 6 s, an import 8 s, and a rollback 3 s, each with the command's start.
+
+## Not built
+
+- **Loading a table before its import or rollback is ordered.** Output pauses while the sinks load it.
+- **Challengers.** Each would need a table of its own in every checkpoint, and a checkpoint that waits for a thread which results do not wait for.
