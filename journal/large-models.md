@@ -73,6 +73,9 @@ The simulation checks that two zones have synced every table that the committed 
 - Recovery deleted the readable parts of an incomplete table, although a later start could have read the rest. They now stay until the table is replaced or released.
 - A rollback was refused for good, as lost, while the copies were only unreadable. It now fails with a retryable error.
 
+One seed in 100 failed to drain its requests in time, with a backlog of 16 KB and continuous backups, which now take longer. A lease past its limit ended only at a sink's next report, which waited 500 ms for the results that the lease retained.
+It now ends with the commit of the position that exceeds the limit.
+
 `experiments/large-models/lose-disks` erases a training sink's disk and later kills every process, under load with 2^22 weights. It then takes a backup and restores it. `replay` agreed with all 1,200,000 results.
 Killing processes keeps the page cache, so unsynced writes are lost only in the simulation.
 

@@ -379,6 +379,7 @@ public final class MetadataState {
           applyCommand(nodeId, LaterFields.omitFields(command, getClusterVersion()), limits));
     }
     if (!list.getCommandsList().stream().allMatch(Command::hasCommitRecord)) {
+      backupLeases.endOversizedLeases();
       TableRules.releaseTables(this);
     }
     producerCharges.releaseCharges(
@@ -452,7 +453,6 @@ public final class MetadataState {
       return Outcome.APPLIED;
     }
     sessions.recordSyncedOffset(sinkId, report);
-    backupLeases.endOversizedLeases();
     if (areResultsSafe(report.getCheckpoint().getNextOffset(), selectCopyRule(limits))
         && TableRules.areTablesSafe(this, report.getCheckpoint())) {
       modelHistory.recordCheckpoint(order.getCheckpoint(), report.getCheckpoint(), limits);
