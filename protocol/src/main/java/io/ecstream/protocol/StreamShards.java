@@ -6,7 +6,7 @@ import java.nio.ByteOrder;
 
 /**
  * Assigns streams to the shards of a subscription, as Kafka's default partitioner assigns keys to
- * partitions. Stored positions depend on it, so it must not change. docs/subscriptions.md has test
+ * partitions. Stored positions depend on it, so it must not change. docs/shards.md has test
  * vectors.
  */
 public final class StreamShards {

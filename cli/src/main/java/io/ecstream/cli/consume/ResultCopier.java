@@ -20,6 +20,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a subscriber's results, and commits only those whose delivery the output confirms. */
 final class ResultCopier {
@@ -40,6 +41,9 @@ final class ResultCopier {
   private long bufferedOffset;
 
   private volatile long committedOffset;
+
+  /** The last lost events, until they are committed. */
+  private @Nullable EventsSkippedException uncommittedSkip;
 
   /** The latest commit, which runs on a thread of its own, and its start. */
   private Future<?> commit = CompletableFuture.completedFuture(null);
@@ -82,6 +86,7 @@ final class ResultCopier {
         } else if (commit.isDone()
             && System.nanoTime() - commitNanos >= COMMIT_INTERVAL.toNanos()) {
           awaitCommit();
+          tryCommitSkip();
           startCommit();
         }
       }
@@ -125,6 +130,7 @@ final class ResultCopier {
       waits.setWriting(false);
       tryCommit(deliveredOffset);
     }
+    tryCommitSkip();
     output.finishFile();
   }
 
@@ -135,6 +141,7 @@ final class ResultCopier {
         polledBatches.addAll(subscriber.poll(COMMIT_INTERVAL));
       } catch (EventsSkippedException e) {
         skipListener.accept("warning: " + e.getMessage());
+        uncommittedSkip = e;
       }
     }
     buffer.reset();
@@ -170,6 +177,18 @@ final class ResultCopier {
       Throwables.throwIfInstanceOf(cause, IOException.class);
       Throwables.throwIfUnchecked(cause);
       throw new IOException("the commit was interrupted", cause);
+    }
+  }
+
+  /** The cluster holds a position at lost events, and a filter or shard may get no further row. */
+  private void tryCommitSkip() throws InterruptedException {
+    if (uncommittedSkip != null && committedOffset == writtenOffset) {
+      try {
+        subscriber.commitSkip(uncommittedSkip);
+        uncommittedSkip = null;
+      } catch (UnknownOutcomeException _) {
+        // The cluster is unreachable. The next attempt, or the next run, repeats the commit.
+      }
     }
   }
 

@@ -3,11 +3,15 @@ package io.ecstream.cli.kafka;
 import static io.ecstream.cli.CommandResult.runForFailure;
 import static io.ecstream.cli.CommandResult.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.ecstream.cli.LostInput;
 import io.ecstream.client.Event;
 import io.ecstream.client.Producer;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -22,6 +26,8 @@ class ExportLostEventsTest extends KafkaFixture {
     runSuccessfully(listExportArguments("--count=1"));
     consumeResults("default");
     runSuccessfully("subscription", "create", cluster.getConfigOption(), "--at-end", "shared");
+    runSuccessfully(
+        "subscription", "create", cluster.getConfigOption(), "--at-end", "--shards=2", "files");
     LostInput.loseEvents(cluster, "producer", List.of(createEvent(1), createEvent(2)));
     runForFailure("cluster", "start", clusterDirectory);
     assertThat(runForFailure(listExportArguments("--count=3"))).contains("DATA_LOSS", "is lost");
@@ -43,10 +49,30 @@ class ExportLostEventsTest extends KafkaFixture {
     assertThat(cluster.getPosition("shared")).isEqualTo(4);
     assertThat(runSuccessfully(listExportArguments("--count=4")).errors())
         .contains("offsets 1-2 are skipped");
+    assertThat(countRowsOfShards()).containsExactlyInAnyOrder(0, 1);
+    await().atMost(TIMEOUT).until(() -> cluster.getPosition("files") == 4);
     sendToCluster(4);
+    assertThat(countRowsOfShards()).containsExactlyInAnyOrder(0, 2);
     assertThat(runSuccessfully(listExportArguments("--count=5")).errors())
         .doesNotContain("are skipped");
     assertThat(readEventIds()).containsExactly(0L, 3L, 4L);
+  }
+
+  /** Continues the file of each shard of "files". */
+  private static List<Integer> countRowsOfShards() throws IOException {
+    List<Integer> rowCounts = new ArrayList<>();
+    for (int index = 0; index < 2; index++) {
+      Path output = directory.resolve("shard-" + index + ".csv");
+      runSuccessfully(
+          "consume",
+          cluster.getConfigOption(),
+          "--subscription=files",
+          "--shard=" + index,
+          "--output=" + output,
+          "--until-end");
+      rowCounts.add(Files.readAllLines(output).size() - 1);
+    }
+    return rowCounts;
   }
 
   private void sendToCluster(long eventId) throws Exception {

@@ -192,6 +192,30 @@ class ExportSharingTest extends KafkaFixture {
         .contains("has 3 shards, but an export needs 8");
   }
 
+  @Test
+  void startsEachShardAtItsLastCommit() throws Exception {
+    divideSubscription(outputTopic, 8);
+    sendEvents(100);
+    long consumedCount =
+        runSuccessfully(
+                "consume",
+                cluster.getConfigOption(),
+                "--subscription",
+                outputTopic,
+                "--shard=3",
+                "--until-end")
+            .output()
+            .lines()
+            .skip(1)
+            .count();
+    runSuccessfully(listExportArguments("--count=" + (firstOffset + 10)));
+
+    assertThat(consumedCount).isPositive();
+    assertThat(listEventIds(exportRemainingResults()))
+        .doesNotHaveDuplicates()
+        .hasSize((int) (100 - consumedCount));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void continuesEachShardAtItsOwnPosition(boolean isDivided) throws Exception {

@@ -85,19 +85,30 @@ final class PositionCommitter {
     return lastCommit.copy();
   }
 
+  /** Is not coalesced, so the caller must have awaited its commits. */
+  CompletableFuture<Void> commitSkip(long nextOffset, HistoryToken token) {
+    return callCommit(promptCaller, createRequest(nextOffset, token).setIsSkip(true).build());
+  }
+
   private synchronized CompletableFuture<Void> startCall() {
     isLastCommitQueued = false;
+    return callCommit(
+        delay.getNow(false) ? delayedCaller : promptCaller,
+        createRequest(requestedOffset, historyToken).build());
+  }
+
+  private CommitPositionRequest.Builder createRequest(long nextOffset, HistoryToken token) {
     SubscribeRequest accepted = acceptedRequest.get();
-    CommitPositionRequest request =
-        CommitPositionRequest.newBuilder()
-            .setSubscription(subscription)
-            .setExpectedCreationToken(accepted.getExpectedCreationToken())
-            .addAllShardIndexes(accepted.getShardIndexesList())
-            .setReaderToken(accepted.getReaderToken())
-            .setNextOffset(requestedOffset)
-            .setHistoryToken(historyToken)
-            .build();
-    UnaryCaller caller = delay.getNow(false) ? delayedCaller : promptCaller;
+    return CommitPositionRequest.newBuilder()
+        .setSubscription(subscription)
+        .setExpectedCreationToken(accepted.getExpectedCreationToken())
+        .addAllShardIndexes(accepted.getShardIndexesList())
+        .setReaderToken(accepted.getReaderToken())
+        .setNextOffset(nextOffset)
+        .setHistoryToken(token);
+  }
+
+  private CompletableFuture<Void> callCommit(UnaryCaller caller, CommitPositionRequest request) {
     return caller
         .callMethodAsync(ResultsGrpc.getCommitPositionMethod(), request)
         .<Void>thenApply(response -> null)

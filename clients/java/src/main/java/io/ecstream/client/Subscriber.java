@@ -198,15 +198,18 @@ public final class Subscriber implements AutoCloseable {
    * The future completes on the I/O thread, so callbacks must not block.
    */
   public CompletableFuture<Void> commitAsync(long nextOffset) {
-    if (nextOffset < 0 || nextOffset > this.nextOffset) {
-      throw new IllegalArgumentException(
-          "nextOffset must be 0 to %d, the end of the polled results, found %d"
-              .formatted(this.nextOffset, nextOffset));
-    }
-    if (isClosed.get()) {
-      throw createClosedException();
-    }
+    checkCommit(nextOffset);
     return committer.commitPosition(nextOffset, historyToken, /* mayWait= */ session.isFiltered());
+  }
+
+  /**
+   * Advances a filter or a shard past {@code skipped}, for a caller that commits only the ends of
+   * its results, and has committed all before {@code skipped}. It can still reopen at that commit.
+   */
+  public void commitSkip(EventsSkippedException skipped) throws InterruptedException {
+    channels.checkMayBlock();
+    checkCommit(skipped.getEndOffset());
+    UnaryCaller.awaitResult(committer.commitSkip(skipped.getEndOffset(), historyToken));
   }
 
   /** Waits for the pending commits, which report through their futures, and disconnects. */
@@ -222,6 +225,17 @@ public final class Subscriber implements AutoCloseable {
       committer.cancelDelay();
       committer.getLastCommit().exceptionally(failure -> null).join();
       channels.close();
+    }
+  }
+
+  private void checkCommit(long nextOffset) {
+    if (nextOffset < 0 || nextOffset > this.nextOffset) {
+      throw new IllegalArgumentException(
+          "nextOffset must be 0 to %d, the end of the polled results, found %d"
+              .formatted(this.nextOffset, nextOffset));
+    }
+    if (isClosed.get()) {
+      throw createClosedException();
     }
   }
 

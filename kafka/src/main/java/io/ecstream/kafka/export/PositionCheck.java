@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.header.Header;
 
 /**
@@ -107,10 +108,7 @@ record PositionCheck(
   void checkPosition(TransactionWriter writer) throws InterruptedException {
     if (position.isEmpty()) {
       checkFirstStart();
-      byte[] lastResult = ResultJson.encodeOffset(getCommittedOffset() - 1);
-      position.applyRecord(
-          new PositionRecord(
-              ExportPosition.ALL_SHARDS, 1, lastResult, owner, PositionHistory.UNKNOWN));
+      initializePosition(writer);
     }
     checkReconciliation(topic, position);
     // The result that is furthest ahead shows a restore, whichever writer has its shard.
@@ -200,12 +198,37 @@ record PositionCheck(
   private Optional<Integer> findAdvancedShard(Assignment share) {
     return share
         .listShards(ExportPosition.SHARD_COUNT)
-        .filter(
-            shard ->
-                getShard(shard).getPosition() - getShard(shard).getSkippedCount()
-                    > position.getNextOffset(shard))
+        .filter(shard -> getCommittedOffset(shard) > position.getNextOffset(shard))
         .boxed()
         .min(Comparator.comparingLong(position::getNextOffset));
+  }
+
+  /**
+   * Starts each shard after its last commit. Those differ if several processes have read the
+   * subscription, as before a move. Only records with a writer limit above 1 can express that.
+   */
+  private void initializePosition(TransactionWriter writer) {
+    position.applyRecord(createInitialRecord(ExportPosition.ALL_SHARDS, 1, getCommittedOffset()));
+    if (findAdvancedShard(Assignment.ALL).isPresent()) {
+      List<PositionRecord> records =
+          IntStream.range(0, ExportPosition.SHARD_COUNT)
+              .mapToObj(
+                  shard ->
+                      createInitialRecord(
+                          1 << shard, 2, Math.max(getCommittedOffset(), getCommittedOffset(shard))))
+              .toList();
+      writer.writePositions(records);
+      records.forEach(position::applyRecord);
+    }
+  }
+
+  private PositionRecord createInitialRecord(int shardMask, int writerLimit, long nextOffset) {
+    byte[] lastResult = ResultJson.encodeOffset(nextOffset - 1);
+    return new PositionRecord(shardMask, writerLimit, lastResult, owner, PositionHistory.UNKNOWN);
+  }
+
+  private long getCommittedOffset(int shard) {
+    return getShard(shard).getPosition() - getShard(shard).getSkippedCount();
   }
 
   /** Without shards, each has the position of the subscription. */
@@ -231,12 +254,16 @@ record PositionCheck(
     }
   }
 
-  /** A record without a result has a history token, which {@link #openSubscriber} verifies. */
+  /**
+   * A record without a result either has a history token, which {@link #openSubscriber} verifies,
+   * or repeats a commit that the cluster must still have.
+   */
   private boolean differsFromCluster(PositionRecord record) throws InterruptedException {
-    if (!ResultJson.isResult(record.lastResult()) && !record.history().token().isEmpty()) {
-      return false;
-    }
     long offset = record.getNextOffset() - 1;
+    if (!ResultJson.isResult(record.lastResult())) {
+      return record.history().token().isEmpty()
+          && record.listShards().allMatch(shard -> getCommittedOffset(shard) <= offset);
+    }
     try (Subscriber subscriber = Subscriber.seekToOffset(cluster, selectForInspection(), offset)) {
       while (subscriber.getNextOffset() <= offset) {
         List<ResultColumns> batches = subscriber.poll(POLL_TIMEOUT);

@@ -19,7 +19,7 @@ final class LaterFields {
     if (command.hasCreateSubscription()) {
       known.getCreateSubscriptionBuilder().clearShardCount();
     } else if (command.hasCommitPosition()) {
-      known.getCommitPositionBuilder().clearShardIndexes();
+      known.getCommitPositionBuilder().clearShardIndexes().clearIsSkip();
     }
     return known.build();
   }

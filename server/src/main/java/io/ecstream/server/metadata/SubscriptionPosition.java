@@ -85,6 +85,13 @@ public final class SubscriptionPosition {
     }
   }
 
+  /** See CommitPositionRequest.is_skip. */
+  void commitSkip(long nextOffset) {
+    if (filter != null) {
+      position = Math.max(position, nextOffset);
+    }
+  }
+
   void skipResults(SkipResults command, SinkPairTable sinkPairs) {
     if (command.getFilterHash() == getFilterHash() && command.getStartOffset() <= position) {
       skipMarks.merge(command.getSinkPair(), command.getEndOffset(), Math::max);

@@ -292,7 +292,14 @@ public final class SubscriptionTable {
         () ->
             subscription
                 .selectPositions(shardIndexes)
-                .forEach(position -> position.commitPosition(request.getNextOffset())));
+                .forEach(
+                    position -> {
+                      if (request.getIsSkip()) {
+                        position.commitSkip(request.getNextOffset());
+                      } else {
+                        position.commitPosition(request.getNextOffset());
+                      }
+                    }));
     Subscription.Builder response = subscription.describeProgress(shardIndexes);
     return new Outcome.Answered(response.setLag(getEndOffset() - response.getPosition()).build());
   }

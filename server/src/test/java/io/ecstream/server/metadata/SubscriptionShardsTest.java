@@ -52,6 +52,26 @@ final class SubscriptionShardsTest {
   }
 
   @Test
+  void aCommittedSkipKeepsTheLastCommit() {
+    createWithResults(createRequest(2));
+    openShards(7, 1);
+    commitPosition(10, 7, 1);
+
+    table.commitPosition(
+        CommitPositionRequest.newBuilder()
+            .setSubscription(NAME)
+            .addShardIndexes(1)
+            .setReaderToken(7)
+            .setNextOffset(30)
+            .setIsSkip(true)
+            .build(),
+        limits);
+
+    assertThat(describeSubscription().getShards(1).getSkippedCount()).isEqualTo(20);
+    assertThat(table.resolveOffset(createReader(7, 1), 10)).isEqualTo(30);
+  }
+
+  @Test
   void refusesACommitWithoutValidShardsAndToken() {
     createWithResults(createRequest(3));
     openShards(7, 0, 1, 2);
