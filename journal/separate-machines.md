@@ -72,3 +72,28 @@ The build was the first with [early dispatch](early-dispatch.md), with those swi
 - The whole run had a p99.9 of 2,058, from two episodes of 16 and 10 s with ordinary acknowledgements and ordinary stages. In both, the checker's machine lost 3 to 4 cores to steal.
   Its subscriber reads on one thread, which needs 0.6 cores at this rate, and it read only 7.3 to 8.4 million results a second. Its races for late results meanwhile added a third to its traffic.
 - The sinks' role threads used 0.5 to 0.7 cores. A sink that lost 4 cores to steal fell behind for up to 16 s, and its partner covered for it.
+
+## The user's load with early dispatch: commit b930e2e0
+
+A new fleet, on which sockets had a median of 23 and a p99.9 of 81 in 20 s. One or two sources, and at times a sink, lost 1 to 4 cores to steal. The whole run had a median of 56 and a p99.9 of 2,367.
+53,755 events were refused at first, by the source that returned from its pause of 2 s or its partition; none was missing in the end.
+
+| Fault | Source | Sink | Controllers, in turn |
+| --- | --- | --- | --- |
+| Pause, 100 ms | 406 (114) | 94 (47) | Leader 208 (119); follower 253 (76) |
+| Pause, 2 s | refusals; 1,136 (195) | 135 (37) | Leader 301 (129); follower 189 (51) |
+| Stutter | 1,225 (119), left from the pause | 277 (77) | Leader 232 (63); follower 367 (82) |
+| Kill and restart | 205 (47) | 214 (58) | Leader 311 (116); follower 319 (89) |
+| Partition | 1,447 (297) | 184 (40) | 198 (81); 182 (63); 268 (125) |
+| 1% loss | 923 (91), left from the partition | 199 (35) | 187 (40); 159 (43); 161 (76) |
+| Slow link | 2,726 (227) | 166 (40) | 116 (30); 204 (49); 229 (72) |
+| Slow disk | 681 (113) | 151 (30) | 158 (41); 168 (75); 323 (102) |
+
+**The limit of 200 ms is missed,** in 20 of the 36 faults.
+
+- **Steal alone no longer starts an overload.** The time from a commit to its results fell from about 21 to 7 in calm periods, and from 55 to 9 in the noisy ones. Outside the source's faults, the worst latency fell from 2,077 to 367.
+- **`commit` is now the longest stage,** 20 to 28 on average. The controllers have 2 cores, of which two of them lost 0.4 to 1 to steal.
+- **The source's faults got worse, on this fleet.** The failing source happened to be the only one without steal. During its pause, partition and slow link, one of the other two lost 2.8 to 4 cores, and the third sent up to 316 MB/s, about the limit of its link.
+  So the remaining capacity was near the load, or below it. Two mechanisms still made that worse:
+  - The weights moved nearly all load to one source: 1.13 against 0.05 million events/s. They compare syncs, commits and stalls, so they do not see a full link, and the failed source's last report stays the reference for 3 s.
+  - A throttled source dispatches after its commit. The time to the results then rose to 150, and the output fell to 1.07 million events/s, as it did before early dispatch. Once the third source was back, the cluster delivered 2.2 million.

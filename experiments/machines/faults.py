@@ -5,7 +5,6 @@ BENCH_JSON is the report of 'host.sh check_results'. A line of FAULTS_FILE is a 
 """
 
 import json
-import math
 import sys
 from pathlib import Path
 
@@ -20,8 +19,7 @@ def main() -> None:
     for (start_time, name), end_time in zip(faults, end_times, strict=True):
         selected = [seconds[time] for time in range(start_time, end_time) if time in seconds]
         if selected:
-            # The report has no number for the infinite latency of a refused event.
-            latencies = [phase["latency_max_ms"] or math.inf for phase in selected]
+            latencies = [float(phase["latency_max_ms"]) for phase in selected]
             gap = max(phase["max_output_gap_ms"] for phase in selected)
             by_second = " ".join(f"{latency:.0f}" for latency in latencies)
             print(f"{name}: {max(latencies):.0f} ({gap:.0f}); by second: {by_second}")
