@@ -116,7 +116,7 @@ final class RunBuilder {
    * bursts lower the output of a saturated link (journal/bug-overload-without-spare-cpu.md).
    */
   private boolean isRunDeferred(long nowNanos) {
-    long intervalNanos = pacer.getLongIntervalNanos() + DEFERRAL_PER_POLL_DELAY * pollDelayNanos;
+    long intervalNanos = pacer.getFloodIntervalNanos() + DEFERRAL_PER_POLL_DELAY * pollDelayNanos;
     return isAwaitingCredit
         && !isFirstRequestSparse()
         && arrivedBytes < sizer.getFullRunBytes()

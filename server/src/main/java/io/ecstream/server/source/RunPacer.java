@@ -10,10 +10,13 @@ import io.ecstream.core.plan.PlanSelector;
  * have a low mean rate, and long where CPU time limits the rate (journal/runs.md).
  */
 final class RunPacer {
-  /** The long interval of more sources than this is that of this many. */
+  /** A flood at more sources than this has the interval of this many. */
   private static final int MAX_PACED_SOURCE_COUNT = 6;
 
-  /** Every node applies every commit, so all sources together close at most 800 runs a second. */
+  /** Beyond this, an event's wait outweighs the CPU time that longer runs save. */
+  private static final long MAX_INTERVAL_NANOS = 15_000_000;
+
+  /** Every node applies every commit, so the short interval gives at most 800 runs a second. */
   private static final long MIN_INTERVAL_NANOS_PER_SOURCE = 1_250_000;
 
   /** Between these mean rates of a source, the interval rises from the short to the long one. */
@@ -54,7 +57,7 @@ final class RunPacer {
     if (isUpdateChainBehind) {
       return getPacedSourceCount() * PlanSelector.MAX_HANDOFF_INTERVAL_NANOS;
     }
-    long longNanos = getLongIntervalNanos();
+    long longNanos = Math.min(MAX_INTERVAL_NANOS, getFloodIntervalNanos());
     long shortNanos =
         Math.min(
             longNanos,
@@ -65,8 +68,8 @@ final class RunPacer {
     return shortNanos + (long) (Math.clamp(loadFraction, 0, 1) * (double) (longNanos - shortNanos));
   }
 
-  /** Returns the interval at high rates, which is also that of a flood that waits for credit. */
-  long getLongIntervalNanos() {
+  /** Returns the interval of a flood, which waits for credit in any case. */
+  long getFloodIntervalNanos() {
     return getPacedSourceCount() * RUN_INTERVAL_NANOS;
   }
 }

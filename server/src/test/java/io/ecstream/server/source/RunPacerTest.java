@@ -12,10 +12,10 @@ final class RunPacerTest {
     "2, 1000, 10",
     "2, 6000000, 10",
     "8, 2000000, 10",
-    "8, 3600000, 20",
-    "8, 6000000, 30",
-    "16, 3000000, 20",
-    "16, 10000000, 30"
+    "8, 3600000, 12.5",
+    "8, 6000000, 15",
+    "16, 3000000, 15",
+    "16, 10000000, 15"
   })
   void theIntervalGrowsWithTheMeanRateOfASource(
       int sourceCount, long eventsPerSecond, double expectedMillis) {
