@@ -1,5 +1,6 @@
 package io.ecstream.server.metadata;
 
+import io.ecstream.core.model.Learner;
 import io.ecstream.server.wire.OrderedBatch;
 
 /** What a micro-batch in flight counts against a sink's window and a holder's dispatch. */
@@ -19,14 +20,23 @@ public record BatchMemory(JobCatalog jobs, int dataPieceCount) {
 
   /**
    * Returns the bytes of {@code entry} in the window of {@code sinkPair}. Of another pair's
-   * micro-batch, a sink receives only the labelled rows. Either way, it keeps a model version.
+   * micro-batch, a sink receives only the labelled rows, which stay packed. Either way, it keeps a
+   * model version.
    */
   public long computeWindowBytes(OrderedBatch entry, int sinkPair) {
-    long rowBytes =
-        entry.getSinkPair() == sinkPair || !entry.hasRecord()
-            ? computeBytes(entry)
-            : computeBytes(entry) * entry.getLabelledCount() / entry.getEventCount();
+    Learner learner = jobs.getLearner(entry.getJobEpoch());
+    long rowBytes;
+    if (entry.getSinkPair() == sinkPair || !entry.hasRecord()) {
+      rowBytes = computeBytes(entry);
+    } else {
+      long modelBytes = entry.getLabelledCount() > 0 ? (long) learner.getFeatureCount() * Double.BYTES : 0;
+      rowBytes =
+          modelBytes
+              + BatchOrder.estimatePayloadBytes(entry)
+                  * entry.getLabelledCount()
+                  / entry.getEventCount();
+    }
     return rowBytes
-        + jobs.getLearner(entry.getJobEpoch()).boundHashedUpdateBytes(entry.getLabelledCount());
+        + learner.boundHashedUpdateBytes(entry.getLabelledCount());
   }
 }
