@@ -1,5 +1,6 @@
 package io.ecstream.server.dispatch;
 
+import io.ecstream.server.metadata.BatchSpan;
 import io.ecstream.server.metadata.BatchMemory;
 import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.metadata.RunBoundaries;
@@ -35,6 +36,22 @@ final class PairWindow {
     }
     nextBatch = Math.max(nextBatch, getStartBatch(window, order));
     return nextBatch < order.getNextBatch() && fullAtEndBatch != order.getNextBatch();
+  }
+
+  /**
+   * Passes the next runs as long as they are another pair's or {@code holderId} does not hold them,
+   * and returns whether a run remains. That is cheaper than finding the end of the window.
+   */
+  boolean skipOtherRuns(BatchOrder order, int sinkPair, String holderId) {
+    for (BatchSpan span : order.listSpans(nextBatch)) {
+      OrderedBatch first = span.getFirst();
+      if (first.getSinkPair() == sinkPair
+          && first.getRecord().getHolderIdsList().contains(holderId)) {
+        return true;
+      }
+      nextBatch = span.getEndBatch();
+    }
+    return false;
   }
 
   /** Returns the entries, of any pair, that have entered the window since the last call. */
