@@ -2,6 +2,7 @@ package io.ecstream.server.dispatch;
 
 import static io.ecstream.server.runtime.Timeouts.PIECE_TIMEOUT_NANOS;
 
+import java.util.OptionalInt;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.server.metadata.BatchMemory;
@@ -49,6 +50,7 @@ final class EarlyDispatcher {
   private final SinkReports reports;
   private final DispatchLoader loader;
   private final BatchMemory memory;
+  private final PairSelector pairSelector;
   private final Counter usedCounter;
   private final Counter repeatedCounter;
 
@@ -56,7 +58,7 @@ final class EarlyDispatcher {
   private final NavigableMap<Long, Trainer> trainersByBatch = new TreeMap<>();
 
   private int sourceCount;
-  private long pairTurn;
+  
   private long uncommittedBytes;
 
   EarlyDispatcher(
@@ -70,7 +72,7 @@ final class EarlyDispatcher {
     this.reports = reports;
     this.loader = loader;
     memory = new BatchMemory(replica.getJobs(), config.dataPieceCount());
-    pairTurn = environment.getNodeId().hashCode();
+    pairSelector = new PairSelector(reports, environment.getNodeId().hashCode());
     usedCounter = registerCounter(environment, "used");
     repeatedCounter = registerCounter(environment, "repeated");
     replaceConfig(config);
@@ -92,8 +94,14 @@ final class EarlyDispatcher {
     if (!isEligible(run)) {
       return Optional.empty();
     }
+    OptionalInt selectedPair =
+        pairSelector.selectPair(
+            replica.getState().getSinkPairs().listPairs(), environment.getNanoTime());
+    if (selectedPair.isEmpty()) {
+      return Optional.empty();
+    }
+    int sinkPair = selectedPair.getAsInt();
     BatchOrder order = replica.getState().getOrder();
-    int sinkPair = selectPair();
     ProcessorPool.Choice choice = reports.getPair(sinkPair).createChoice(environment.getNetwork());
     if (!hasRoom(sinkPair, order) || !loader.hasCapacity() || !loader.hasProcessors(choice)) {
       return Optional.empty();
@@ -136,19 +144,10 @@ final class EarlyDispatcher {
         && run.ranges().stream().allMatch(replica.getJobs()::isValidationCurrent);
   }
 
-  private int selectPair() {
-    List<SinkPairState> pairs =
-        replica.getState().getSinkPairs().listPairs().stream()
-            .filter(SinkPairTable::isActive)
-            .toList();
-    return pairs.get(Math.floorMod(pairTurn++, pairs.size())).getNumber();
-  }
-
   /** Is false while the pair has a backlog, which only the holders' disks can absorb. */
   private boolean hasRoom(int sinkPair, BatchOrder order) {
     PairReports pairReports = reports.getPair(sinkPair);
-    return pairReports.isReporting(environment.getNanoTime())
-        && uncommittedBytes * sourceCount
+    return  uncommittedBytes * sourceCount
             < MAX_UNCOMMITTED_WINDOWS * pairReports.getFastest().getWindowBytes()
         && PairWindow.containsOrder(pairReports.getFastest(), order, memory);
   }
