@@ -17,7 +17,7 @@ The source dispatches a run while its record is being synced, and the sinks send
 | How do replies find their micro-batch? | The sink's versions give the processor the numbers, so a reply is what it was before | Replies by record and index, which every sink would have to hold until its commit arrives |
 | Who sends the versions? | The decoding pair, which needs the models anyway | The training pair. It saves a hop for the other pairs' runs, but would send 2(k+r) messages for every run of the cluster |
 | How does the holder know that a run needs no dispatch? | It is the source, and remembers | A flag in the log. A source that restarts or is not the first holder causes one duplicate dispatch without it |
-| Which pair? | The active pairs in turn. The commit names it, and takes another if it has retired | The pair with the fewest events, which all sources would choose at once |
+| Which pair? | The active pairs in turn, without one that is silent or 60 ms behind another. The commit names it, and takes another if it has retired | The pair with the fewest events, which all sources would choose at once |
 | What does a full processor drop? | The oldest, as before | The newest. The sources bound what is in flight far below the processor's limit, so the oldest are pieces that no commit has accepted, and they would block all others for 5 s |
 | With two sources? | Not used | Each run waits for both sources anyway, and the versions' messages cost CPU time |
 
@@ -37,3 +37,71 @@ Under `handoff` the pieces and manifests go early too, but one of the two holder
 
 Under `lookahead` the sinks hedged 0.2% of the micro-batches instead of 10% with stalled sources, and 0.4% instead of 5% with all nodes stalled. The holders repeated 0.4% and 1.5% after a mismatch.
 The tail hardly moves, because it consists of events that wait for stalls of their own source.
+
+## Stalled processes
+
+`experiments/event-path/measure-stalls 1 LABEL_SHARE` with 30 s of warm-up, on an otherwise idle 32-core machine with ext4: 8 sources, 4 sinks, 2 million `freight` events/s.
+Each row is one run of 44745b6d, with the named parts switched off, at a steal of about 0.1 or less. No result was wrong or refused. A cell has the median / p99.9 in ms, and CPU time is that of all nodes in ns per event.
+
+| Label share, plan | Runs, ms | Early | None | Four sources, 0.5 | Every source, 0.25 | All nodes, 0.25 | CPU time | Hedged micro-batches |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.02, [0.4.0](source-weights.md#stalled-processes-on-an-idle-machine) | 30 | No | 36 / 66 | 52 / 139 | 64 / 168 | 88 / 201 | | |
+| 0.02, 6959aa86, as there | 30 | No | 32 / 53 | 37 / 64 | 56 / 154 | 71 / 179 | | |
+| 0.02, `lookahead` | 10 | No | 18.1 / 32 | 20.7 / 36 | 48.4 / 153 | 69.1 / 197 | 6,546 | 11,386 |
+| | 20 | Yes | 23.4 / 40 | 27.6 / 43 | 33.8 / 127 | 49.7 / 163 | 5,580 | 5,193 |
+| | **10** | **Yes** | 15.7 / 43 | 19.2 / 31 | 26.4 / 118 | 44.6 / 153 | 6,900 | 4,232 |
+| 1.0, `handoff`, as `auto` chooses | 10 | Yes | 19.2 / 37 | 23.0 / 38 | 39.6 / 137 | 70.8 / 192 | 8,500 | 13,610 |
+| 1.0, `lookahead` | 10 | Yes | 16.4 / 32 | 18.8 / 31 | 29.0 / 136 | 60.5 / 181 | 7,257 | 9,594 |
+
+Shorter runs gain 14 ms without stalls, and almost nothing once all nodes stall. Early dispatch gains 2 ms without stalls, and 22 to 25 ms with them.
+The holders repeated 1.8% of the micro-batches after a mismatch, with requests that fill a part of a micro-batch. With a few events per request that share will be higher, and was not measured.
+
+| Relative to 0.4.0, at label share 0.02 | None | Four sources | Every source | All nodes |
+| --- | --- | --- | --- | --- |
+| Required | 0.65 / 0.8 | 0.6 / 0.6 | 0.7 / 0.7 | 0.7 / 0.7 |
+| Measured | 0.44 / 0.64 | 0.37 / 0.23 | 0.41 / 0.70 | 0.51 / **0.76** |
+
+0.4.0 was not run at label share 1.0. A run with 30 ms and no early dispatch was meant to stand for it, but was overloaded by a steal of 5 cores: its medians were 1 to 7 s, and 82 ms in the last phase.
+
+**The costs.** Early dispatch adds 5% to the CPU time, nearly all at the processors, which wake three times for a run instead of once. The sinks send 13 more bytes per event and the sources 6 fewer.
+An acknowledgement waits for the encoding, so the median of `store` rose from 2.8 to 5.4 ms, while `train` and `process` together fell from 6.1 to 1.4. Under `lookahead` at label share 1.0 the sources send 417 bytes per event instead of 278.
+
+## What the tail consists of
+
+The simulation, with early dispatch under `lookahead`, two seeds of 8 s:
+
+| Stalled | Sinks | Controllers | Sources | Sources, sinks | Sources, controllers | All three |
+| --- | --- | --- | --- | --- | --- | --- |
+| Median / p99.9, ms | 17 / 47 | 17 / 66 | 18 / 75 | 21 / 83 | 21 / 94 | 26 / 95 |
+
+The tail is now before the commit. An event meets two or three stalls of up to 50 ms, of its own source, of the holder of its copy and of the leading controller, and each is about as short as the timeout of its hedge or election.
+In the real run the p99.9 of `queue`, `store` and `commit` were 55, 78 and 68 ms.
+
+At label share 1.0 the p99.9 of `schedule` was 85 ms instead of 3, and 5% of the micro-batches were not dispatched early: the window was full. It counted another pair's labelled rows unpacked, four times their size.
+It now counts them packed, which makes it 1.6 times as long in that layout. That change was not timed.
+
+`auto` still chooses `handoff` there, although `lookahead` is faster on loopback. A training sink would receive 150 MB/s, more than twice what each source sends, and the plan's choice has no measure of the links.
+
+## Later changes
+
+| Change | Evidence | Gain alone |
+| --- | --- | --- |
+| A pair that hears no reports of the training pair gets the labelled rows | With that partition, each run was hedged, the output fell to 60% and results were 330 ms late (`TrainingPairTest`) | Within that test's 200 ms |
+| A source passes over a pair that is behind | On separate machines, the worst spike came while both sinks of one pair had steal | Not measured |
+| A holder looks for the end of a window only when the next run is its own | That search was 12% of a sink's role thread with 16 sources at 10 million events/s, where sinks hold almost no runs | Not measured |
+| [A throttled source dispatches after the commit](bug-early-dispatch-under-overload.md) | | |
+
+**Wrong guesses.** That a copy's outcome shows the pieces' arrival well enough for flow control: on saturated links it does not, as the last row found. That the longer runs of an update chain that is behind cause the tail of `handoff` under stalls:
+without them the simulation gave 29 / 140 instead of 29 / 124, and without early dispatch 33 / 116.
+
+## Planted bugs
+
+| Patch in `experiments/planted-bugs` | Found by |
+| --- | --- |
+| `early-ignore-checksum`, `early-ignore-job-epoch`, `early-ignore-freeze`, `early-ignore-rejected-rows` | `EarlyDispatchTest`, as a wrong prediction or a failed check of the manifest |
+| `early-encode-stale-values` | `EarlyDispatchTest`: the source stops at an infinite value |
+| `early-name-retired-pair`, `early-ignore-window`, `early-unbounded-at-source` | `EarlyDispatchTest` |
+| `early-release-payload` | `SimulationTest`, from seed 1 on |
+| `early-unbounded-at-sink`, `early-reply-without-history` | Unit tests only |
+
+`SimulationTest`'s seeded scenarios also passed once with early dispatch enabled for two sources, which three quarters of them have.

@@ -16,6 +16,20 @@ Under a backlog, the cache evicted the oldest record, which was the next one nee
 
 [one-machine.md](one-machine.md) has the measurements of the interval, of the size that closes a run early, and of each change.
 
+## The interval with many sources
+
+The interval was 5 ms per source, up to 30, so that the cluster closed 200 runs a second. With 8 sources, `queue` was then 15 ms of a median of 32.
+[With early dispatch](early-dispatch.md#stalled-processes), at 2 million events/s, 20 ms gave a median of 23.4 ms and 10 ms gave 15.7. The 400 additional runs a second took 2.6 cores, so a run costs the nodes 6.6 ms.
+
+| Rule | Outcome |
+| --- | --- |
+| 10 ms always | Rejected. With 8 sources at 6 million/s it would close 800 runs a second instead of 350, which is 3 cores where cores limit the rate |
+| By each source's own rate | Rejected. When producers leave half of the sources, the others would lengthen their runs although the cluster has the same load |
+| 10 ms at a low mean rate, and 30 ms from 600,000 events/s per source on | Built first. But 16 sources on separate machines, at 10 million flights/s, had a median of 75 ms with 30 and of 65 with 15 |
+| **The same, but at most 15 ms** | Chosen. By the cost above, 8 sources at 6 million/s take 1.2 more cores than with 30 ms; that was not measured. Two sources keep 10 ms, and a flood that waits for credit keeps the old interval |
+
+With 16 sources, `ControlTrafficTest` counts 37,150 control messages a second, so its limit rose from 34,000 to 40,000.
+
 ## What the order holds
 
 The Raft log has one entry per run. Each replica derives the micro-batches from it, by joining accepted requests up to `max_batch_events`.

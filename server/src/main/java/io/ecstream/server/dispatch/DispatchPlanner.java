@@ -143,7 +143,8 @@ final class DispatchPlanner {
   private void pollWindow(int sinkPair, BatchOrder order) {
     PairReports pairReports = reports.getPair(sinkPair);
     PairWindow window = windowsByPair.computeIfAbsent(sinkPair, _ -> new PairWindow(memory));
-    if (!window.followReport(pairReports.getFastest(), order) || !window.skipOtherRuns(order, sinkPair, nodeId)) {
+    if (!window.followReport(pairReports.getFastest(), order)
+        || !window.skipOtherRuns(order, sinkPair, nodeId)) {
       return;
     }
     ProcessorPool.Choice choice = pairReports.createChoice(network);

@@ -2,7 +2,6 @@ package io.ecstream.server.dispatch;
 
 import static io.ecstream.server.runtime.Timeouts.PIECE_TIMEOUT_NANOS;
 
-import java.util.OptionalInt;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.server.metadata.BatchMemory;
@@ -10,17 +9,16 @@ import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.metadata.EarlyBindings;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.MetadataState;
-import io.ecstream.server.metadata.SinkPairTable;
 import io.ecstream.server.runtime.ClusterVersion;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.wire.OrderedBatch;
-import io.ecstream.server.wire.SinkPairState;
 import io.ecstream.server.wire.Trainer;
 import io.micrometer.core.instrument.Counter;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 
 /**
@@ -58,7 +56,7 @@ final class EarlyDispatcher {
   private final NavigableMap<Long, Trainer> trainersByBatch = new TreeMap<>();
 
   private int sourceCount;
-  
+
   private long uncommittedBytes;
 
   EarlyDispatcher(
@@ -147,7 +145,7 @@ final class EarlyDispatcher {
   /** Is false while the pair has a backlog, which only the holders' disks can absorb. */
   private boolean hasRoom(int sinkPair, BatchOrder order) {
     PairReports pairReports = reports.getPair(sinkPair);
-    return  uncommittedBytes * sourceCount
+    return uncommittedBytes * sourceCount
             < MAX_UNCOMMITTED_WINDOWS * pairReports.getFastest().getWindowBytes()
         && PairWindow.containsOrder(pairReports.getFastest(), order, memory);
   }

@@ -1,8 +1,8 @@
 package io.ecstream.server.dispatch;
 
-import io.ecstream.server.metadata.BatchSpan;
 import io.ecstream.server.metadata.BatchMemory;
 import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.metadata.BatchSpan;
 import io.ecstream.server.metadata.RunBoundaries;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.SinkProgress;

@@ -29,14 +29,14 @@ public record BatchMemory(JobCatalog jobs, int dataPieceCount) {
     if (entry.getSinkPair() == sinkPair || !entry.hasRecord()) {
       rowBytes = computeBytes(entry);
     } else {
-      long modelBytes = entry.getLabelledCount() > 0 ? (long) learner.getFeatureCount() * Double.BYTES : 0;
+      long modelBytes =
+          entry.getLabelledCount() > 0 ? (long) learner.getFeatureCount() * Double.BYTES : 0;
       rowBytes =
           modelBytes
               + BatchOrder.estimatePayloadBytes(entry)
                   * entry.getLabelledCount()
                   / entry.getEventCount();
     }
-    return rowBytes
-        + learner.boundHashedUpdateBytes(entry.getLabelledCount());
+    return rowBytes + learner.boundHashedUpdateBytes(entry.getLabelledCount());
   }
 }

@@ -34,7 +34,7 @@ final class ControlTrafficTest {
   private static final long MEAN_REQUEST_GAP_NANOS_PER_SOURCE = 2_000_000;
 
   @ParameterizedTest
-  @CsvSource({"2, 1, 4600, 900", "16, 4, 34000, 8000"})
+  @CsvSource({"2, 1, 4600, 900", "16, 4, 40000, 8000"})
   void sendsFewControlMessages(
       int sourceCount, int pairCount, int maxLoadedCount, int maxIdleCount) {
     SimulatedCluster cluster =

@@ -66,6 +66,7 @@ final class SkipLostTest {
     setControllerFilter(message -> message);
 
     verifyAllResults();
+    run.waitUntil("the end of the call", () -> !outcomes.isEmpty());
     assertThat(outcomes.toString()).contains("UNAVAILABLE");
     assertThat(run.cluster.history.getState().getSkips().getHistory().getCount()).isZero();
   }
