@@ -401,7 +401,7 @@ public final class KafkaClients {
     }
   }
 
-  private static TimeoutException createUnreachableException(TimeoutException cause) {
+  public static TimeoutException createUnreachableException(TimeoutException cause) {
     return new TimeoutException(
         "no Kafka broker answered; check --bootstrap-server and --kafka-config", cause);
   }

@@ -43,21 +43,13 @@ public final class TopicInspector {
   }
 
   /**
-   * Returns an inspector of the current topic with that name, which also asks the partitions'
-   * leaders for the topic id. Any broker can describe a topic, also one with old metadata.
+   * Returns an inspector of the current topic with that name, which uses a {@link VerifiedDescriber}.
    */
   public static TopicInspector openVerified(Admin admin, BrokerPoller poller, String topic)
       throws InterruptedException {
-    SharedCall.Call<TopicDescription> describeTopic =
-        () -> {
-          TopicDescription description = KafkaClients.describeTopic(admin, topic);
-          if (poller.fetchTopicIds(KafkaClients.findLeaders(description).values(), topic).stream()
-              .anyMatch(id -> !id.equals(description.topicId()))) {
-            throw createRecreationException(topic);
-          }
-          return description;
-        };
-    return new TopicInspector(admin, topic, describeTopic.fetchValue().topicId(), describeTopic);
+    VerifiedDescriber describer = new VerifiedDescriber(admin, poller, topic);
+    return new TopicInspector(
+        admin, topic, describer.describeTopic().topicId(), describer::describeTopic);
   }
 
   public String getName() {
@@ -130,7 +122,7 @@ public final class TopicInspector {
         admin, topic, partitionCount, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
   }
 
-  private static KafkaException createRecreationException(String topic) {
+  static KafkaException createRecreationException(String topic) {
     return new KafkaException(
         "topic '%s' was deleted and created again; import it under a new --producer-id"
             .formatted(topic));
