@@ -43,7 +43,8 @@ public final class TopicInspector {
   }
 
   /**
-   * Returns an inspector of the current topic with that name, which uses a {@link VerifiedDescriber}.
+   * Returns an inspector of the current topic with that name, which uses a {@link
+   * VerifiedDescriber}.
    */
   public static TopicInspector openVerified(Admin admin, BrokerPoller poller, String topic)
       throws InterruptedException {
