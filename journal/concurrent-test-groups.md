@@ -51,7 +51,8 @@ processors the vector kernels. There are also 220 more tests, and the new ones f
 | The limit per class | Removed. Beside other load, nine classes exceeded 10 minutes, and without it one Kafka class took 11. It measured the machine's load, and `.ci/run` still lists the slowest classes |
 
 A run beside other load took 35 minutes and had two failures. `BackupCommandsTest` deleted its `cluster.yaml`, which released its ports to another test; it now restores into another directory.
-In `IsolatedBrokerTest`, a Kafka producer timed out after 60 s while it waited for a producer id. The cause is unknown, and the test is unchanged.
+In `IsolatedBrokerTest`, a Kafka producer timed out after 60 s while it waited for a producer id. That was the first call after a broker's start, so its 60 s included the start of that JVM, while the tests allow 2 minutes for other steps.
+The set-up now waits for the broker first. The cause is inferred from the code; a broker that exited would have given the same message.
 
 ## Not tried
 

@@ -1,0 +1,106 @@
+# The waits between Kafka and Kafka
+
+## Problem
+
+On separate machines with four brokers, the median was 151 ms at 2,000 events/s and 390 ms at 1.5 million. One local broker had 35 ms at 2,000.
+About 80 ms of the first figure and 200 of the second were unattributed (journal/kafka-cpu.md).
+
+`experiments/kafka/measure.sh` now times five points of each event's path, and the connectors report their stages as metrics. It replaces
+`measure-path.sh` and `measure-hosts.sh`, and `TransactionSpeed` replaces `CommitDelay`.
+
+## Roofline
+
+A result must wait for these sequential steps, whatever the rate is.
+
+| Step | Least time |
+| --- | --- |
+| The user's producer | Half of `linger.ms` (5 ms), and one append |
+| Fetch | One round trip |
+| Check of the job | A round trip to a source, which reads the current state from the controllers |
+| The cluster | 12 to 16 ms on one machine |
+| Export | Half of the running transaction, and its own: one registration, one append, the commit's append and the markers' |
+
+That is about 35 ms on one machine, which one broker reached. With a fixed cost F per transaction and a utilization u of the export, a transaction takes F / (1 - u).
+So every fixed wait is multiplied near the export's highest rate.
+
+## Brokers collide when they register partitions
+
+Under Kafka's transaction protocol 2, each broker adds its own partitions to a transaction at their first write. The coordinator answers `CONCURRENT_TRANSACTIONS` while it
+stores another broker's addition, and the refused broker retries after 20 ms. The earlier guess, that only the previous commit's markers cause that error, explains why a delay of 5 ms helped with one broker alone.
+
+`TransactionSpeed` wrote 64 records to 32 partitions on four brokers of one machine, with alternating variants, at a load average of 50 to 65 on 32 cores. To count the retries in that noise, the second row raises the brokers' backoff.
+
+| Brokers | First writes at once, median | One broker at a time |
+| --- | --- | --- |
+| Backoff of 20 ms, transaction log without replicas, delay of 5 ms | 41 ms | 45 ms |
+| Backoff of 300 ms, transaction log with 3 replicas, delay of 80 ms | 1,030 ms, or 3 retries | 482 ms, or 1 retry |
+
+So the rounds remove two of three retries, but on an overloaded machine without replicas their own time cancels the gain. The remaining retry also occurred with all partitions on one broker. Its cause was not found.
+
+| Option | Assessment |
+| --- | --- |
+| A shorter `add.partitions.to.txn.retry.backoff.ms` | Gave 125 instead of 172 ms earlier. Users of hosted brokers cannot set it |
+| One `AddPartitionsToTxn` request of the export for all partitions | One round trip, and its retries would replace the delay of 5 ms. But it needs the producer's private id and epoch, and mixes the two protocols. Not built |
+| Two transactional ids in turn | Hides the commit, but needs new ACLs, and the fencing and marker repair of both. Not built |
+| **The first record of each partition, one broker at a time** (`PartitionRegistration`) | Public API only, and no change with one broker. Each round also waits for the replication of its records |
+
+The export also sent a full batch at once after a commit, so its delay of 5 ms only worked at low rates. It now sends nothing before that time.
+
+## The export's buffer
+
+Every batch occupies `batch.size` bytes, so 32 MiB held 128 batches. Five requests in flight to 32 partitions need 160, and a topic with more than 128 partitions exhausts the buffer in every transaction.
+The buffer is now up to 128 MiB, and the batches shrink with the partition count.
+
+| Medians, at a load average of 55 to 65 | 32 MiB | 128 MiB | Also |
+| --- | --- | --- | --- |
+| 60,000 records to 32 partitions | 105 ms | 101 ms | With `linger.ms=50`, 123 ms (rejected). With that and 1 or 2 sending threads instead of 4, 120 and 116 |
+| 30,000 records to 256 partitions, with the backoff of 300 ms | 854 ms | 525 ms | With batches of 64 KiB, 550 ms |
+
+The difference in the second row is about one backoff, so it may overstate the gain under default settings. Each `send` takes the transaction manager's lock and updates one map entry of the metadata, which limits one export however many threads it has.
+
+A shard's results arrive as batches of one or two rows, and each batch was a task of its own. A task now has 512 rows, and the calling thread encodes the first. That was found by reading, and not timed.
+
+## The import's checks
+
+After a fetch, a shard verified the job and the topic id with calls that started after it had asked. So a record waited for its shard's running check, often for another shard's call, and then for its own: up to three calls.
+A check now counts if it started after the fetch, which is all that the guarantee needs: at most two calls. That change was not timed alone.
+
+The topic's check took three sequential round trips. A description by id, concurrent with the request to the last leaders, takes one: 0.71 instead of 1.42 ms, as medians of 400 alternating calls after 1,200 others.
+Checking only after the consumer's metadata has changed would remove it, but is safe only with brokers that fetch by topic id, and the check of the job takes as long.
+
+## The whole path
+
+One machine with 32 AMD EPYC cores and ext4, 10 processors, `freight` events with Zipf keys, LZ4 and 2% labels, 32 partitions on four brokers with 3 replicas. Each step lasted 5 or 6 s, and every result was right.
+"After" has the rounds and the shared checks, but not the buffer, the tasks or the description by id. These are single runs, and **the first lost 6 to 9 cores to steal, the second under 1**, so they do not isolate the changes.
+
+| ms from the scheduled send, median and p99.9 | Before, 2,000/s | After | Before, 200,000/s | After |
+| --- | --- | --- | --- | --- |
+| The broker has acknowledged the event | 13, 60 | 8, 19 | 75, 510 | 7, 228 |
+| A subscriber of the cluster has the result | 77, 164 | 28, 48 | 174, 627 | 35, 350 |
+| The export has sent it | 131, 410 | 76, 143 | 872, 1,516 | 90, 496 |
+| `read_uncommitted` | 194, 545 | 84, 157 | 1,004, 1,704 | 104, 516 |
+| `read_committed` | 240, 598 | 98, 178 | 1,581, 2,474 | 132, 573 |
+
+| Mean of the stage, ms | Before, 2,000/s | After | Before, 200,000/s | After |
+| --- | --- | --- | --- | --- |
+| Import: `fetch` | 13.2 | 8.0 | 83.8 | 11.5 |
+| `decode` | 0.4 | 0.1 | 1.0 | 0.3 |
+| `check` | 33.0 | 7.4 | 48.8 | 17.1 |
+| `commit` | 22.5 | 10.0 | 29.5 | 16.0 |
+| Export: `write` | 6.3 | 41.0 | 728.9 | 63.7 |
+| `commit` | 94.7 | 12.5 | 283.7 | 29.3 |
+
+The transaction is still the longest wait: three rounds of about 12 ms with replicas. The brokers used 6 to 11 cores, and were probably still compiling.
+Three runs with one broker at 500,000 to 2 million events/s reached their time limit before they printed any figure.
+
+## The join
+
+One process with 8 threads on the same machine, undisturbed, with `--share 0.02` and a label for every event. The first round is the warm-up. Every labelled event was right.
+
+| Round | Events and results | Labels | Labelled events |
+| --- | --- | --- | --- |
+| 2 million | 18.8 s, 63.8 CPU seconds | 5.8 s, 18.2 | 40,149 |
+| 5 million | 25.2 s, 66.2 CPU seconds | 10.4 s, 29.1 | 99,919 |
+
+It used 2.6 of its 8 threads' cores. From the code, each poll of 1,000 records is followed by two sequential remote checks, and the Zipf keys load the threads unevenly.
+A comparison with `max.poll.records=10000` ran out of memory on a shared machine, so the default is unchanged. `--share 1` was not timed warm.
