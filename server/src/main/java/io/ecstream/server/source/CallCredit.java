@@ -9,10 +9,13 @@ import java.util.List;
  */
 final class CallCredit {
   /** A call counts in full once its requests take this fraction of its credit. */
-  private static final double FULL_USE_FRACTION = 0.25;
+  private static final double FULL_USE_FRACTION = 0.5;
 
   /** Up to this many busy calls count in full, however little they use. */
-  private static final int MIN_COUNTED_CALLS = 16;
+  private static final int MAX_EQUAL_CALL_COUNT = 16;
+
+  /** With more, the total is still divided by at least this, since each may begin a flood. */
+  private static final int MIN_SHARE_COUNT = 8;
 
   private final long totalBytes;
   private long creditBytes;
@@ -31,7 +34,10 @@ final class CallCredit {
       shareCount +=
           Math.min(1, (double) call.getPendingBytes() / (FULL_USE_FRACTION * (double) creditBytes));
     }
-    double divisor = Math.max(shareCount, Math.clamp(busyCount, 1, MIN_COUNTED_CALLS));
+    double divisor =
+        busyCount <= MAX_EQUAL_CALL_COUNT
+            ? Math.max(1, busyCount)
+            : Math.max(MIN_SHARE_COUNT, shareCount);
     creditBytes = Math.max(1, (long) ((double) totalBytes / divisor));
     return creditBytes;
   }

@@ -25,10 +25,10 @@ class CallCreditTest {
 
   @Test
   void manyQuietCallsDoNotLimitABusyOne() {
-    addBusyCalls(2000, 3500);
+    addBusyCalls(5000, 3500);
     addBusyCalls(1, 2 << 20);
 
-    assertThat(settleCredit()).isEqualTo(TOTAL_BYTES / 16);
+    assertThat(settleCredit()).isEqualTo(TOTAL_BYTES / 8);
   }
 
   @Test
