@@ -11,7 +11,7 @@
 # The loads share one cluster. Run it in the root of a built checkout; it needs jq.
 set -euo pipefail
 
-: "${RATE:=1000000}" "${PRODUCERS:=10000}" "${CONNECTIONS:=1000}" "${SOURCES:=3}" "${PROCESSORS:=20}"
+: "${RATE:=1000000}" "${PRODUCERS:=10000}" "${CONNECTIONS:=1000}" "${SOURCES:=4}" "${PROCESSORS:=20}"
 : "${WARM_UP:=30}" "${DURATION:=15}"
 directory=$(mktemp --directory)
 trap 'bin/ecstream cluster stop "$directory/cluster" 2>/dev/null; rm -rf "$directory"' EXIT

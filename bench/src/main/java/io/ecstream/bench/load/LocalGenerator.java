@@ -27,6 +27,9 @@ public final class LocalGenerator implements LoadGenerator {
 
   private static final int SHARED_THREAD_COUNT = 4;
 
+  /** Waking for each request would cost more than the request. The delay counts as latency. */
+  private static final long MIN_SHARED_SLEEP_NANOS = 1_000_000;
+
   private final LoadSpec spec;
   private final long idPeriod;
   private final Workload workload;
@@ -97,7 +100,9 @@ public final class LocalGenerator implements LoadGenerator {
       int producer = requests.getProducer();
       long sequence = requests.getSequence();
       long dueNanos = requests.getDueNanos();
-      long nowNanos = clock.sleepUntil(dueNanos);
+      long startNanos = clock.getNanos();
+      boolean sleepsLonger = schedules.size() > 1 && dueNanos > startNanos;
+      long nowNanos = clock.sleepUntil(sleepsLonger ? Math.max(dueNanos, startNanos + MIN_SHARED_SLEEP_NANOS) : dueNanos);
       int eventCount = requests.takeRequest(nowNanos);
       long firstId = EventIds.createEventId(producer, sequence % idPeriod);
       Request request =

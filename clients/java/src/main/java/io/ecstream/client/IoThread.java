@@ -17,6 +17,9 @@ final class IoThread {
   /** The size of each pool. Up to this many users have a thread of their own. */
   static final int MAX_THREAD_COUNT = Math.max(8, Runtime.getRuntime().availableProcessors());
 
+  /** Further users get only these, because a wake-up costs more than a small request. */
+  private static final int SHARED_THREAD_COUNT = Math.max(4, MAX_THREAD_COUNT / 4);
+
   private static final long SHUTDOWN_QUIET_MILLIS = 100;
   private static final long SHUTDOWN_TIMEOUT_MILLIS = 5_000;
   private static final Map<String, SharedPool<IoThread>> POOLS_BY_NAME = new ConcurrentHashMap<>();
@@ -41,7 +44,8 @@ final class IoThread {
   /** Returns a thread of the pool {@code poolName}. Call {@link #releaseThread} once. */
   static IoThread acquireThread(String poolName) {
     SharedPool<IoThread> pool = POOLS_BY_NAME.computeIfAbsent(poolName, name -> new SharedPool<>());
-    return pool.acquireItem(MAX_THREAD_COUNT, () -> new IoThread(pool, poolName));
+    return pool.acquireItem(
+        MAX_THREAD_COUNT, SHARED_THREAD_COUNT, () -> new IoThread(pool, poolName));
   }
 
   void releaseThread() {
@@ -66,6 +70,11 @@ final class IoThread {
           tickListeners.add(listener);
           listener.run();
         });
+  }
+
+  /** Returns the number of clients on this thread. Only for this thread. */
+  int countTickListeners() {
+    return tickListeners.size();
   }
 
   void removeTickListener(Runnable listener) {

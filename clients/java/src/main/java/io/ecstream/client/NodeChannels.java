@@ -27,6 +27,10 @@ import java.util.stream.Stream;
 final class NodeChannels implements AutoCloseable {
   private static final int TICKS_PER_RECONNECTION = 10;
   private static final int TICKS_PER_LAZY_RECONNECTION = 50;
+
+  /** More clients on one thread reconnect lazily, or dialing a failed node would occupy it. */
+  private static final int MAX_EAGER_CLIENT_COUNT = 16;
+
   private static final int SOCKET_THREAD_COUNT = 2;
   private static final long SHUTDOWN_TIMEOUT_MILLIS = 5_000;
 
@@ -154,6 +158,13 @@ final class NodeChannels implements AutoCloseable {
 
   boolean isConnected(int nodeIndex) {
     return nodes.get(nodeIndex).isConnected(0);
+  }
+
+  /**
+   * Returns whether the latest connection attempt has failed, so that a call would fail at once.
+   */
+  boolean isUnreachable(int nodeIndex) {
+    return nodes.get(nodeIndex).isUnreachable();
   }
 
   void replaceConnection(int nodeIndex) {
@@ -313,8 +324,8 @@ final class NodeChannels implements AutoCloseable {
 
   private void handleTick() {
     clock.recordTick();
-    if (tickCount++ % (reconnectsLazily ? TICKS_PER_LAZY_RECONNECTION : TICKS_PER_RECONNECTION)
-        == 0) {
+    boolean isLazy = reconnectsLazily || ioThread.countTickListeners() > MAX_EAGER_CLIENT_COUNT;
+    if (tickCount++ % (isLazy ? TICKS_PER_LAZY_RECONNECTION : TICKS_PER_RECONNECTION) == 0) {
       connectChannels();
     }
     tickListener.run();

@@ -54,7 +54,8 @@ final class ProducerChannels {
     synchronized (POOLS_BY_CONFIG) {
       SharedPool<ProducerChannels> pool =
           Objects.requireNonNullElseGet(POOLS_BY_CONFIG.get(config), SharedPool::new);
-      ProducerChannels shared = pool.acquireItem(maxConnectionCount, () -> openChannels(config));
+      ProducerChannels shared =
+          pool.acquireItem(maxConnectionCount, maxConnectionCount, () -> openChannels(config));
       POOLS_BY_CONFIG.put(config, pool);
       return shared;
     }

@@ -1,6 +1,5 @@
 package io.ecstream.client;
 
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -9,12 +8,19 @@ import java.util.function.Supplier;
 final class SharedPool<T> {
   private final Map<T, Integer> userCounts = new LinkedHashMap<>();
 
-  /** Calls {@code createItem} if the pool has fewer than {@code maxItemCount} items. */
-  synchronized T acquireItem(int maxItemCount, Supplier<T> createItem) {
+  /**
+   * Calls {@code createItem} if the pool has fewer than {@code maxItemCount} items. Otherwise it
+   * chooses among the oldest {@code maxSharedCount}.
+   */
+  synchronized T acquireItem(int maxItemCount, int maxSharedCount, Supplier<T> createItem) {
     T item =
         userCounts.size() < maxItemCount
             ? createItem.get()
-            : Collections.min(userCounts.entrySet(), Map.Entry.comparingByValue()).getKey();
+            : userCounts.entrySet().stream()
+                .limit(maxSharedCount)
+                .min(Map.Entry.comparingByValue())
+                .orElseThrow()
+                .getKey();
     userCounts.merge(item, 1, Integer::sum);
     return item;
   }

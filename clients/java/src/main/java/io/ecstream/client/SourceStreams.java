@@ -79,6 +79,11 @@ final class SourceStreams implements RequestSender.Transport<PendingRequest> {
     }
   }
 
+  @Override
+  public boolean isUnreachable(int sourceIndex) {
+    return shared.getChannels().isUnreachable(sourceIndex);
+  }
+
   /** Call {@link #flushBundle} after the last request for a source. */
   @Override
   public boolean trySend(int sourceIndex, PendingRequest request) {

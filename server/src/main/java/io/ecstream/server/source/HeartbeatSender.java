@@ -2,6 +2,7 @@ package io.ecstream.server.source;
 
 import static io.ecstream.server.runtime.Timeouts.CLIENT_HEARTBEAT_INTERVAL_NANOS;
 
+import io.ecstream.protocol.HedgePolicy;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.server.membership.ClusterView;
 import io.ecstream.server.runtime.Environment;
@@ -27,6 +28,12 @@ final class HeartbeatSender {
 
   private static final int MAX_ADDED_INTERVAL_COUNT = 9;
 
+  /** Producers begin to hedge at about this latency. */
+  private static final long LATE_COMMIT_NANOS = 2 * HedgePolicy.MARGIN_NANOS;
+
+  /** A source that has not committed for this long may have failed, and so lets them hedge. */
+  private static final long PROGRESS_TIMEOUT_NANOS = 2 * LATE_COMMIT_NANOS;
+
   private final ClusterView view;
   private final RunBuilder runs;
   private final SourceWeights weights;
@@ -34,11 +41,13 @@ final class HeartbeatSender {
   private final Interval interval = Interval.ofNanos(CLIENT_HEARTBEAT_INTERVAL_NANOS);
   private final Interval removalInterval = Interval.ofMillis(1000);
   private final CallCredit credit;
+  private long lateCommitNanos;
   private int updateIndex;
 
   HeartbeatSender(
       Environment environment, ClusterView view, RunBuilder runs, SourceWeights weights) {
     this.view = view;
+    lateCommitNanos = environment.getNanoTime() - PROGRESS_TIMEOUT_NANOS;
     this.runs = runs;
     this.weights = weights;
     // Twice the bound on uncommitted bytes, so that the next runs are here.
@@ -49,6 +58,13 @@ final class HeartbeatSender {
 
   void addCall(ProduceCall call) {
     calls.add(call);
+  }
+
+  /** A run has entered the order, whose oldest request had arrived at {@code arrivalNanos}. */
+  void recordCommit(long arrivalNanos, long nowNanos) {
+    if (nowNanos - arrivalNanos > LATE_COMMIT_NANOS) {
+      lateCommitNanos = nowNanos;
+    }
   }
 
   void poll(BooleanSupplier canCommit, long nowNanos) {
@@ -64,10 +80,15 @@ final class HeartbeatSender {
     long addedNanos =
         Math.min(waitingCount / WAITING_CALLS_PER_INTERVAL, MAX_ADDED_INTERVAL_COUNT)
             * CLIENT_HEARTBEAT_INTERVAL_NANOS;
+    // Thousands of producers would all hedge a delay that the sources share, and so prolong it.
+    boolean isDelayShared =
+        addedNanos > 0
+            && weights.keepsMostProducers()
+            && nowNanos - lateCommitNanos < PROGRESS_TIMEOUT_NANOS;
     ProduceResponse heartbeat =
         ProduceResponse.newBuilder()
             .setIsHealthy(canCommit.getAsBoolean())
-            .setIsThrottled(runs.takeThrottledFlag())
+            .setIsThrottled(runs.takeThrottledFlag() || isDelayShared)
             .addAllSourceWeights(weights.listReducedWeights())
             .setCreditBytes(credit.updateCredit(activeCalls))
             .setAddedIntervalMillis((int) TimeUnit.NANOSECONDS.toMillis(addedNanos))

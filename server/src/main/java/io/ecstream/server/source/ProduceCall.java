@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of one Produce call. Used on the role thread. */
 public final class ProduceCall {
-  /** A request's first heartbeat then comes within 80 ms, and a producer waits for 100. */
-  private static final int MAX_FIRST_WAIT_INTERVALS = 3;
-
   private final ResponseStream<ProduceResponse> responses;
 
   private final boolean hasOnDemandHeartbeats;
@@ -26,8 +23,10 @@ public final class ProduceCall {
   private @Nullable ProduceResponse sentHeartbeat;
   private long receivedCount;
 
-  /** The values of {@link #receivedCount} at the starts of the last intervals, newest first. */
-  private final long[] earlierReceivedCounts = new long[MAX_FIRST_WAIT_INTERVALS];
+  /** The values of {@link #receivedCount} at the starts of this interval and the previous one. */
+  private long earlierReceivedCount;
+
+  private long earliestReceivedCount;
 
   /** The {@link #receivedCount} of the latest heartbeat, and the intervals to skip after it. */
   private long reportedCount;
@@ -103,7 +102,7 @@ public final class ProduceCall {
     return hasOnDemandHeartbeats
         && sentHeartbeat != null
         && unansweredCount == 0
-        && receivedCount == earlierReceivedCounts[0];
+        && receivedCount == earlierReceivedCount;
   }
 
   int getUnansweredCount() {
@@ -117,7 +116,7 @@ public final class ProduceCall {
    * <ol>
    *   <li>The latest heartbeat has reported a request that is still unanswered: when its interval,
    *       with {@code added_interval_millis}, has elapsed.
-   *   <li>A request has been unanswered for a whole such interval, or for 60 ms.
+   *   <li>A request has been unanswered for a whole such interval, or for 40 ms.
    *   <li>The call has new requests, and is throttled or has outdated figures.
    * </ol>
    *
@@ -131,11 +130,12 @@ public final class ProduceCall {
     if (answerCount < reportedCount) {
       return skippedIntervalCount-- <= 0;
     }
-    int waitCount = Math.min(countIntervals(heartbeat), MAX_FIRST_WAIT_INTERVALS);
-    if (answerCount < earlierReceivedCounts[waitCount - 1]) {
+    // So the first heartbeat comes within 60 ms, which is before the request's usual hedge.
+    if (answerCount
+        < (heartbeat.getAddedIntervalMillis() > 0 ? earliestReceivedCount : earlierReceivedCount)) {
       return true;
     }
-    if (receivedCount == earlierReceivedCounts[0]) {
+    if (receivedCount == earlierReceivedCount) {
       return false;
     }
     long sentBytes = sentHeartbeat.getCreditBytes();
@@ -146,9 +146,8 @@ public final class ProduceCall {
   }
 
   void startInterval() {
-    System.arraycopy(
-        earlierReceivedCounts, 0, earlierReceivedCounts, 1, MAX_FIRST_WAIT_INTERVALS - 1);
-    earlierReceivedCounts[0] = receivedCount;
+    earliestReceivedCount = earlierReceivedCount;
+    earlierReceivedCount = receivedCount;
   }
 
   /** Returns whether the producer would choose among the sources differently after this one. */

@@ -334,6 +334,9 @@ public final class SourceRole implements Role {
         runs.isAwaitingCredit(),
         end -> {
           prober.recordRunEnd();
+          if (end.isOrdered()) {
+            heartbeats.recordCommit(admissionNanos, environment.getNanoTime());
+          }
           int committedCount = answerRequests(requests, end.outcome());
           listener.handleRecordEnd(admissionNanos, end.isOrdered() ? committedCount : 0);
         });

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The weight of each source: the percentage of the producers that prefer it which should use it.
@@ -45,6 +46,15 @@ final class SourceWeights {
   /** For this many updates after requests had to wait, only stalls lower the weight. */
   private static final int UPDATES_PER_BACKLOG = 10;
 
+  /**
+   * A source that starts while another has runs of this many requests raises its weight slowly,
+   * since it could not serve its part of them before its code is compiled.
+   */
+  private static final int MIN_SLOW_START_REQUESTS = 128;
+
+  private static final long SLOW_START_DETECTION_NANOS = 500_000_000;
+  private static final double SLOW_START_NANOS = 20e9;
+
   private record Report(LoadReport figures, int payloadBytes, long timeNanos) {}
 
   private final String sourceId;
@@ -53,6 +63,8 @@ final class SourceWeights {
   private final Interval updateInterval = Interval.ofNanos(UPDATE_INTERVAL_NANOS);
   private double weight = FULL_WEIGHT;
   private int publishedWeight = FULL_WEIGHT;
+  private @Nullable Long startNanos;
+  private boolean isStartingSlowly;
   private int backlogUpdateCount;
   private boolean isClusterBusy;
   private boolean mayPeerBeSlow;
@@ -74,10 +86,18 @@ final class SourceWeights {
   }
 
   void recordProposal(MetadataState.AppliedProposal proposal, long nowNanos) {
+    recordStart(nowNanos);
     for (Command command : proposal.commands()) {
       if (command.getCommitRecord().hasReport()) {
         recordCommit(command.getCommitRecord(), nowNanos);
       }
+    }
+  }
+
+  /** Only the first call counts, which is for the proposal that opens this source's session. */
+  void recordStart(long nowNanos) {
+    if (startNanos == null) {
+      startNanos = nowNanos;
     }
   }
 
@@ -90,6 +110,10 @@ final class SourceWeights {
         backlogUpdateCount = UPDATES_PER_BACKLOG;
       }
     } else {
+      isStartingSlowly |=
+          startNanos != null
+              && nowNanos - startNanos < SLOW_START_DETECTION_NANOS
+              && commit.getRangesCount() >= MIN_SLOW_START_REQUESTS;
       reportsByOtherSource.put(
           senderId, new Report(commit.getReport(), commit.getRecord().getPayloadBytes(), nowNanos));
       isClusterBusy |= commit.getRangesCount() > 0;
@@ -104,6 +128,10 @@ final class SourceWeights {
         .values()
         .removeIf(report -> nowNanos - report.timeNanos() > REPORT_TIMEOUT_NANOS);
     updateOwnWeight();
+    if (isStartingSlowly && startNanos != null) {
+      double fraction = (double) (nowNanos - startNanos) / SLOW_START_NANOS;
+      weight = Math.min(weight, FULL_WEIGHT * fraction * fraction);
+    }
     List<SourceWeight> weights = new ArrayList<>();
     addIfReduced(weights, sourceId, getOwnWeight());
     reportsByOtherSource.forEach(
@@ -120,6 +148,10 @@ final class SourceWeights {
 
   int getOwnWeight() {
     return WEIGHT_STEP * (int) Math.ceil(weight / WEIGHT_STEP);
+  }
+
+  boolean keepsMostProducers() {
+    return getOwnWeight() > FULL_WEIGHT / 2;
   }
 
   /** Returns the sources whose weight is below 100. */

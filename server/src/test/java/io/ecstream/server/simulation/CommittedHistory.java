@@ -83,6 +83,10 @@ final class CommittedHistory {
     return ByteString.copyFromUtf8(Integer.toString(attemptsById.size() - 1));
   }
 
+  int countAttempts() {
+    return attemptsById.size();
+  }
+
   long getLastAcknowledgedBatch() {
     return lastAcknowledgedBatch;
   }

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -20,25 +21,31 @@ final class ManyProducersTest implements ModelProducer.Listener {
   private static final int PRODUCER_COUNT = 1500;
   private static final long BUSIEST_REQUEST_GAP_NANOS = 2_000_000;
 
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(new SplittableRandom(1), createScenario());
+  private final ModelSubscriber subscriber = new ModelSubscriber(cluster, "default", () -> {});
+  private final List<SimulatedNode> sources = cluster.getNodes(NodeRole.SOURCE);
+  private final List<ModelProducer> producers = new ArrayList<>();
+  private int requestCount;
   private int refusalCount;
   private long maxAnswerNanos;
 
-  @Test
-  void everyEventHasOneResultThroughAKillAndAPauseOfASource() {
-    SimulatedCluster cluster = new SimulatedCluster(new SplittableRandom(1), createScenario());
+  @BeforeEach
+  void startProducers() {
     EventGenerator generator =
         new EventGenerator(new SplittableRandom(1), limitBatch(cluster.config.job(), 10), 0.02);
-    ModelSubscriber subscriber = new ModelSubscriber(cluster, "default", () -> {});
     cluster.getAllNodes().forEach(SimulatedNode::start);
     cluster.scheduler.runFor(Duration.ofSeconds(1));
-    List<ModelProducer> producers = new ArrayList<>();
     for (int rank = 1; rank <= PRODUCER_COUNT; rank++) {
       long gapNanos = BUSIEST_REQUEST_GAP_NANOS * Math.min(rank, 100);
       producers.add(new ModelProducer(cluster, "scanner-" + rank, generator, this, gapNanos));
+      producers.getLast().setRequestListener(_ -> requestCount++);
     }
     cluster.scheduler.runFor(Duration.ofMillis(500));
-    List<SimulatedNode> sources = cluster.getNodes(NodeRole.SOURCE);
+  }
 
+  @Test
+  void everyEventHasOneResultThroughAKillAndAPauseOfASource() {
     sources.get(0).crash();
     cluster.scheduler.runFor(Duration.ofMillis(500));
     sources.get(0).start();
@@ -48,15 +55,51 @@ final class ManyProducersTest implements ModelProducer.Listener {
     cluster.scheduler.runFor(Duration.ofMillis(300));
     paused.setPaused(false);
     cluster.scheduler.runFor(Duration.ofMillis(300));
+
+    assertCompleteOutput();
+    assertThat(maxAnswerNanos).isBetween(1L, 200_000_000L);
+  }
+
+  @Test
+  void aDelayThatAllSourcesShareCausesFewDuplicates() {
+    cluster.network.setPropagationDelayNanos(10_000_000);
+    cluster.scheduler.runFor(Duration.ofMillis(300));
+    int earlierRequestCount = requestCount;
+    int earlierAttemptCount = cluster.history.countAttempts();
+
+    cluster.scheduler.runFor(Duration.ofMillis(700));
+
+    double attemptsPerRequest =
+        (double) (cluster.history.countAttempts() - earlierAttemptCount)
+            / (requestCount - earlierRequestCount);
+    assertThat(attemptsPerRequest).isLessThan(1.1);
+    assertCompleteOutput();
+  }
+
+  @Test
+  void producersLeaveASourceWithSlowLinksToTheControllers() {
+    var _ =
+        new GrayFaults(cluster)
+            .limitLink(
+                (senderId, receiverId) ->
+                    senderId.equals("source-0") && receiverId.startsWith("controller"),
+                100_000);
+
+    cluster.scheduler.runFor(Duration.ofSeconds(1));
+
+    assertCompleteOutput();
+    assertThat(maxAnswerNanos).isBetween(1L, 200_000_000L);
+  }
+
+  private void assertCompleteOutput() {
     producers.forEach(ModelProducer::stopGenerating);
     cluster.scheduler.runFor(Duration.ofMillis(500));
 
     assertThat(producers).allMatch(ModelProducer::isFinished);
     assertThat(subscriber.getDurableOffset())
-        .isGreaterThan(90_000)
+        .isGreaterThan(50_000)
         .isEqualTo(cluster.history.getExpectedResults().getEndOffset());
     assertThat(refusalCount).isZero();
-    assertThat(maxAnswerNanos).isBetween(1L, 200_000_000L);
   }
 
   @Override

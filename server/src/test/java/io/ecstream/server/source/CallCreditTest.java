@@ -39,7 +39,7 @@ class CallCreditTest {
   }
 
   private long settleCredit() {
-    for (int interval = 0; interval < 5; interval++) {
+    for (int interval = 0; interval < 10; interval++) {
       credit.updateCredit(calls);
     }
     return credit.updateCredit(calls);

@@ -67,7 +67,7 @@ class ProduceCallTest {
   }
 
   @Test
-  void anAddedIntervalDelaysTheFirstHeartbeatByAtMost40MillisAndSpacesTheNext() {
+  void anAddedIntervalDelaysTheFirstHeartbeatByAtMost20MillisAndSpacesTheNext() {
     ProduceResponse heartbeat = HEALTHY.toBuilder().setAddedIntervalMillis(80).build();
     ProduceCall call = new ProduceCall(stream, true);
     endInterval(call, heartbeat);
@@ -75,7 +75,7 @@ class ProduceCallTest {
     beginRequest(call);
 
     assertThat(IntStream.rangeClosed(1, 15).filter(_ -> endInterval(call, heartbeat)))
-        .containsExactly(4, 9, 14);
+        .containsExactly(3, 8, 13);
     assertThat(stream.responses.getLast().getAddedIntervalMillis()).isEqualTo(80);
   }
 

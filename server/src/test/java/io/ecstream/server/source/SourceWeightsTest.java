@@ -8,6 +8,7 @@ import io.ecstream.server.wire.LoadReport;
 import io.ecstream.server.wire.ProducerRange;
 import io.ecstream.server.wire.RecordId;
 import io.ecstream.server.wire.RecordReference;
+import java.util.Collections;
 import org.junit.jupiter.api.Test;
 
 /** One source among others, which all commit every 20 ms. */
@@ -18,6 +19,7 @@ final class SourceWeightsTest {
   private final SourceWeights weights = new SourceWeights("own", meter);
   private long nowNanos;
   private int waitingCallCount;
+  private int rangeCount = 1;
 
   @Test
   void theWeightFallsGraduallyWhileTheSourceIsSlowAndRisesMoreSlowly() {
@@ -30,6 +32,30 @@ final class SourceWeightsTest {
     assertThat(weights.getOwnWeight()).isBetween(10, 70);
     runFor(2_000, 10, 10, 10, 10);
     assertThat(weights.listReducedWeights()).isEmpty();
+  }
+
+  @Test
+  void aSourceThatStartsAmongManyRequestsRaisesItsWeightSlowly() {
+    weights.recordStart(0);
+    rangeCount = 200;
+
+    runFor(5_000, 10, 10);
+    assertThat(weights.getOwnWeight()).isEqualTo(10);
+    runFor(9_000, 10, 10);
+    assertThat(weights.getOwnWeight()).isEqualTo(50);
+    runFor(6_000, 10, 10);
+    assertThat(weights.getOwnWeight()).isEqualTo(100);
+  }
+
+  @Test
+  void aRunningSourceKeepsItsWeightWhenManyRequestsBegin() {
+    weights.recordStart(0);
+    nowNanos = 600_000_000;
+    rangeCount = 200;
+
+    runFor(1_000, 10, 10);
+
+    assertThat(weights.getOwnWeight()).isEqualTo(100);
   }
 
   @Test
@@ -111,7 +137,7 @@ final class SourceWeightsTest {
         CommitRecord.newBuilder()
             .setRecord(
                 RecordReference.newBuilder().setId(RecordId.newBuilder().setSourceId(sourceId)))
-            .addRanges(ProducerRange.getDefaultInstance())
+            .addAllRanges(Collections.nCopies(rangeCount, ProducerRange.getDefaultInstance()))
             .setReport(
                 LoadReport.newBuilder()
                     .setLatencyMicros(1_000 * latencyMillis)

@@ -60,6 +60,11 @@ public final class RequestSender<R extends RequestSender.Request> {
       abortCall(sourceIndex);
     }
 
+    /** Returns whether a call would fail at once, while the transport reconnects by itself. */
+    default boolean isUnreachable(int sourceIndex) {
+      return false;
+    }
+
     /** Returns false, and sends nothing, if the call's buffer is full. */
     boolean trySend(int sourceIndex, R request);
   }
@@ -133,8 +138,11 @@ public final class RequestSender<R extends RequestSender.Request> {
 
   /** Records which node a source index reaches, as the sources' lists say. */
   public void identifySource(int sourceIndex, NodeAddress node) {
-    calls.getCall(sourceIndex).identifySource(node.getId(), node.getZone());
-    calls.rankCalls();
+    SourceCall call = calls.getCall(sourceIndex);
+    if (!call.getSourceId().equals(node.getId()) || !call.getZone().equals(node.getZone())) {
+      call.identifySource(node.getId(), node.getZone());
+      calls.rankCalls();
+    }
   }
 
   /** Adds the request that follows the previous one. */
@@ -225,7 +233,7 @@ public final class RequestSender<R extends RequestSender.Request> {
     calls.markNeededCalls(activeCall, hasRequests(), nowNanos);
     for (SourceCall call : calls.listCalls()) {
       policy.recordStall(call.sourceIndex, call.getStallNanos(nowNanos), nowNanos);
-      if (call.tryOpen(nowNanos)) {
+      if (call.tryOpen(transport, nowNanos)) {
         transport.openCall(call.sourceIndex);
       } else if (call.tryRelease(nowNanos)) {
         transport.releaseCall(call.sourceIndex);

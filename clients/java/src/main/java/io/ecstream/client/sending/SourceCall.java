@@ -17,10 +17,13 @@ import org.jspecify.annotations.Nullable;
 final class SourceCall {
   private static final long REOPEN_DELAY_NANOS = 20_000_000;
 
+  /** A call to an unreachable source only updates the reason of its failure. */
+  private static final long UNREACHABLE_REOPEN_DELAY_NANOS = 1_000_000_000;
+
   /** Two missed heartbeats. Exceeds their interval plus what a pause of this process counts. */
   private static final long INACTIVITY_TIMEOUT_NANOS = 50_000_000;
 
-  /** The first heartbeat for a request comes at most four intervals after its arrival. */
+  /** The first heartbeat for a request comes at most three intervals after its arrival. */
   private static final long FIRST_RESPONSE_TIMEOUT_NANOS = 100_000_000;
 
   /** A call that is connecting or unhealthy for this long needs a substitute. */
@@ -102,8 +105,13 @@ final class SourceCall {
     neededNanos = nowNanos;
   }
 
-  boolean tryOpen(long nowNanos) {
+  boolean tryOpen(RequestSender.Transport<?> transport, long nowNanos) {
     if (isOpen || neededNanos != nowNanos || nowNanos - activityNanos < REOPEN_DELAY_NANOS) {
+      return false;
+    }
+    if (isReconnecting()
+        && nowNanos - activityNanos < UNREACHABLE_REOPEN_DELAY_NANOS
+        && transport.isUnreachable(sourceIndex)) {
       return false;
     }
     isOpen = true;

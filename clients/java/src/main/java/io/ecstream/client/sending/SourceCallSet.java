@@ -56,9 +56,11 @@ final class SourceCallSet {
       }
     }
     callsByRank =
-        callsByPreference.stream()
-            .sorted(Comparator.comparing(call -> avoidedIds.contains(call.getSourceId())))
-            .toList();
+        avoidedIds.isEmpty()
+            ? callsByPreference
+            : callsByPreference.stream()
+                .sorted(Comparator.comparing(call -> avoidedIds.contains(call.getSourceId())))
+                .toList();
   }
 
   /**
