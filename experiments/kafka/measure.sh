@@ -22,7 +22,8 @@
 #   --replicas N               Default: 1
 #   --data NAME                freight (default) or gaussian
 #   --compression NAME         Of the events. Default: lz4
-#   --kill-after SECONDS       Kills the first export then, and the first import 6 s later
+#   --kill-after SECONDS       Kills the first export that long after its start, and the first import
+#                              6 s later. The stages' means of that step are then invalid
 #   --directory PATH           For the cluster and the logs. Default: target/kafka-measurement
 #   --broker-directory PATH    Default: the same
 set -uo pipefail
@@ -105,7 +106,10 @@ start_own_nodes() {
     $ecstream cluster format "$cluster" --host "$host"
     $ecstream cluster start "$cluster" --host "$host"
   fi
-  $ecstream cluster status "$cluster" --wait
+  until $ecstream subscription list "$config"; do
+    ((SECONDS < START_TIMEOUT_SECONDS)) || return
+    sleep 1
+  done
 }
 
 # Arguments: the command, its hosts, the delay of its first process's kill, and its options.
@@ -155,8 +159,11 @@ report_host() {
     END {
       for (part in parts) {
         printf "  %s", part
-        for (sample = 2; sample <= sample_count; sample++)
-          printf " %.1f", (ticks[part, sample] - ticks[part, sample - 1]) / 100 / seconds
+        for (sample = 2; sample <= sample_count; sample++) {
+          cores = (ticks[part, sample] - ticks[part, sample - 1]) / 100 / seconds
+          # The sum falls when a process ends.
+          printf " %s", (cores < 0 ? "-" : sprintf("%.1f", cores))
+        }
         print ""
       }
     }' "$work_directory/ticks" | sort
