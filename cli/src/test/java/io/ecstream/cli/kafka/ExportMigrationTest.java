@@ -115,6 +115,7 @@ class ExportMigrationTest extends ExportMarkerFixture {
     }
     commitResults(topic, 0, results.get(0), results.get(1));
     sendUnownedPosition(topic, results.get(1));
+    moveTopic(topic, 2); // After a change of its leader, a partition may have lost a marker.
 
     if (isCopyDeleted) {
       deleteRecords(topic, 0, 1);
