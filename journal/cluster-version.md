@@ -49,3 +49,14 @@ the other sinks until their timeout. It is now `OUT_OF_RANGE`.
 
 On three cores of a machine with a load average above 100, at 2,000 events/s, the longest output gap of a step was 397 ms (a sink's restart) and the highest latency 509 ms.
 Around the finalization they were 73 and 170 ms. These figures show the machine's load more than the upgrade, and do not test the limits.
+
+## The limits on an idle machine
+
+One run of `RollingUpgradeTest -Dupgrade.timed=true -Dupgrade.rate=100000` on a 32-core AMD EPYC virtual machine with ext4 checked 20,509,636 results, with no violation. [The benchmarks](../docs/benchmarks.md#zones-and-upgrades) have its figures.
+P5 held in every step. **P8 was missed in 2 of 53 steps, with 291 and 219 ms.** Both restarted a source directly after the other one.
+
+A producer avoids a source for about 2 s after it reconnects, because it is still slow. So the kill of the other source brings the first request that the new JVM has ever seen.
+Its class-loading log showed that in each such kill: about 125 classes and lambdas, from gRPC's deframer to the pieces, load one after another between the kill and the first result, and the code then runs interpreted.
+
+[A patch](../experiments/upgrade/source-warm-up.patch) runs the validation, the payload format and the pieces before the source listens. It cannot reach gRPC, the commit or the dispatch, which need [a temporary cluster](start-time.md#the-first-seconds-of-a-load).
+On a busy machine at 20,000 events/s, eight immediate kills had gaps of 141 to 365 ms without it, and 144 to 319 with it. After a wait of 5 s, two kills each had 72 and 119, and 59 and 145.

@@ -89,3 +89,6 @@ So the earlier rows with a round trip measure that link. The bytes now have the 
 | 2 | 10 | 180 | 79 | 231 |
 | 4 | 2 | 266 | 36 | 95 |
 | 4 | 10 | 973 | 3,277 | refusals |
+
+The simulation does not show the last row's overload. With a round trip of 10 ms on every link, 2, 4 and 8 sources all had a median of 84 to 89 ms and a maximum of 132; with 2 ms, 22 to 25 and 34.
+A result thus needs about eight round trips in sequence.
