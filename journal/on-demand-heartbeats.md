@@ -30,4 +30,4 @@ Two sources of a new cluster on a shared machine, one run. The calls came from o
 
 So 10,000 idle producers add 0.16 cores, which includes the connections' pings. With periodic heartbeats they would add about 5.
 
-A Java producer still has its own thread and connections, so one process cannot hold 10,000 of them cheaply.
+[Small requests](small-requests.md) continues with the cost of their requests, and with heartbeats under load.

@@ -8,7 +8,8 @@
 #   python Python producers of 10 events, last because their results stay unconsumed. $PYTHON must have the client
 #   echo   the load `small` on bare gRPC streams
 #
-# The loads share one cluster. Run it in the root of a built checkout; it needs jq.
+# The loads share one cluster, which stores the ids of five with 10,000 producers.
+# Run it in the root of a built checkout; it needs jq.
 set -euo pipefail
 
 : "${RATE:=1000000}" "${PRODUCERS:=10000}" "${CONNECTIONS:=1000}" "${SOURCES:=4}" "${PROCESSORS:=20}"
