@@ -91,7 +91,6 @@ final class RetentionChecker {
 
   /** The disk of a removed node may be erased at once. */
   private void checkRemainingCopies() {
-    tables.checkCopies();
     streamRetainedBatches().filter(OrderedBatch::hasRecord).forEach(this::checkTwoSyncedCopies);
     long checkpointOffset = history.getState().getOrder().getCheckpoint().getNextOffset();
     for (ResultBatch batch : history.getExpectedResults().getResultsFrom(getRetainedOffset())) {
@@ -162,7 +161,6 @@ final class RetentionChecker {
 
   /** The release of a record that commits later is caught by {@link #checkTwoSyncedCopies}. */
   private void checkPayloadRelease(SimulatedNode node, RecordId id) {
-    tables.checkCopies();
     history
         .findBatch(id)
         .ifPresent(

@@ -12,6 +12,9 @@ import java.util.stream.Stream;
 
 /** Compares the tables of hashed weights on the disks with those that the committed log needs. */
 final class TableChecker {
+  /** Shorter than a copy takes, so that a model which commits too early is noticed. */
+  private static final long CHECK_INTERVAL_NANOS = 500_000;
+
   private final SimulatedCluster cluster;
   private final ToLongFunction<Stream<SimulatedNode>> countCopies;
   private long checkedEntryCount;
@@ -20,6 +23,9 @@ final class TableChecker {
   TableChecker(SimulatedCluster cluster, ToLongFunction<Stream<SimulatedNode>> countCopies) {
     this.cluster = cluster;
     this.countCopies = countCopies;
+    if (cluster.config.job().hasHashedColumns()) {
+      checkCopies();
+    }
   }
 
   /** Returns the tables of the checkpoint, the history and the order. */
@@ -45,9 +51,9 @@ final class TableChecker {
   }
 
   /** Requires that two zones have synced each table, even if a fault has hit it since. */
-  void checkCopies() {
-    if (!cluster.config.job().hasHashedColumns()
-        || checkedEntryCount == getState().getAppliedCount()) {
+  private void checkCopies() {
+    cluster.scheduler.schedule(CHECK_INTERVAL_NANOS, this::checkCopies);
+    if (checkedEntryCount == getState().getAppliedCount()) {
       return;
     }
     checkedEntryCount = getState().getAppliedCount();
