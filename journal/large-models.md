@@ -81,6 +81,12 @@ Killing processes keeps the page cache, so unsynced writes are lost only in the 
 
 With a full table of 2^22 and sinks of 640 MiB, on the overloaded machine, an export with the state took 5 to 6 s, an import 8 s, and a rollback 3 s, each with the command's start.
 
+## Under load
+
+`experiments/large-models/measure` runs `bench --hashed` on a table of 2^22 weights that starts full. One run offered 1.5 million events/s with 2% labels to 10 processors, on 22 cores that other work overloaded, and killed a training sink and two processors.
+It reached 0.7 to 1.2 million events/s after its warm-up, with no wrong result among 35 million and no gap above 96 ms. Its latency says nothing, since events queued from the start.
+The two sinks took 2.3 µs of CPU time per event and the sources 1.6; with 2^14 weights on [an idle machine](cheap-messages.md#other-loads) those were 1.15 and 0.89.
+
 ## Not built
 
 - **Loading a table before its import or rollback is ordered.** Output pauses while the sinks load it.
