@@ -85,7 +85,7 @@ With a full table of 2^22 and sinks of 640 MiB, on the overloaded machine, an ex
 
 `experiments/large-models/measure` runs `bench --hashed` on a table of 2^22 weights that starts full. One run offered 1.5 million events/s with 2% labels to 10 processors, on 22 cores that other work overloaded, and killed a training sink and two processors.
 It reached 0.7 to 1.2 million events/s after its warm-up, with no wrong result among 35 million and no gap above 96 ms. Its latency says nothing, since events queued from the start.
-The two sinks took 2.3 µs of CPU time per event and the sources 1.6; with 2^14 weights on [an idle machine](cheap-messages.md#other-loads) those were 1.15 and 0.89.
+The two sinks took 2.3 µs of CPU time per event, with the restart of one, and the sources 1.6; with 2^14 weights on [an idle machine](cheap-messages.md#other-loads) those were 0.89 and 1.15.
 
 ## Not built
 
