@@ -89,7 +89,7 @@ A new fleet, on which sockets had a median of 23 and a p99.9 of 81 in 20 s. One 
 | Slow link | 2,726 (227) | 166 (40) | 116 (30); 204 (49); 229 (72) |
 | Slow disk | 681 (113) | 151 (30) | 158 (41); 168 (75); 323 (102) |
 
-**The limit of 200 ms is missed,** in 20 of the 36 faults.
+**The limit of 200 ms is missed,** in 21 of the 36 faults.
 
 - **Steal alone no longer starts an overload.** The time from a commit to its results fell from about 21 to 7 in calm periods, and from 55 to 9 in the noisy ones. Outside the source's faults, the worst latency fell from 2,077 to 367.
 - **`commit` is now the longest stage,** 20 to 28 on average. The controllers have 2 cores, of which two of them lost 0.4 to 1 to steal.
