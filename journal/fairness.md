@@ -158,3 +158,11 @@ The credit did not bind, because the order was short. The copies get a sixth of 
 
 Nothing was changed. The rows without hedges only bound the gain, because a slow link is left to the hedges. The last row ([patch](../experiments/overload/remote-copy-baseline.patch)) cuts the hedged copies from 37 to 5 per run,
 but not the tail, and was not tried under faults. A margin needs a limit on the queue of the copies that a slow disk or a distant zone does not turn into a lower rate, or records that finish out of order across producers.
+
+## A window of at most 200 ms
+
+With 8 sources the credit window was 240 ms of the peak rate, and a flood's runs were 30 ms apart. Beside a flood on a saturated link, a quiet producer's worst latency was 291 to 387 ms in 12 simulated runs,
+with and without [early dispatch](early-dispatch.md). Two of them exceeded the test's limit, which is 240 ms above the latency without the flood. The window's size alone explains that.
+
+Both now grow only up to five sources: 200 ms, and runs of 25 ms. Eight seeds then gave 228 to 315 ms, all within that limit, and the overload tests still keep their output. That is still above the 200 ms of P7.
+The cost is that a throttled cluster of six or more sources admits less than its peak rate once a commit takes 145 ms to give results, instead of 170 ([the formula](separate-machines.md#the-users-load)).

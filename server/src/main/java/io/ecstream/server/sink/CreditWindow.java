@@ -8,7 +8,7 @@ import java.util.Queue;
 
 /**
  * The limit on committed events without results: what the cluster has recently scored in 80 ms, or
- * in up to 240 ms with more sources. Results leave in one order, so a quiet producer can pass a
+ * in up to 200 ms with more sources. Results leave in one order, so a quiet producer can pass a
  * flood only before the commit, and the flood must wait at its source (journal/fairness.md). Does
  * no I/O.
  *
@@ -27,11 +27,11 @@ import java.util.Queue;
  * </ul>
  */
 final class CreditWindow {
-  /** Eight of a source's runs, whose interval grows with the sources, up to six of them. */
+  /** Eight of a source's runs, whose interval grows with the sources, up to five of them. */
   private static final double MIN_TARGET_NANOS_PER_SOURCE = 40e6;
 
   private static final double SHORTEST_TARGET_NANOS = 2 * MIN_TARGET_NANOS_PER_SOURCE;
-  private static final int MAX_COUNTED_SOURCES = 6;
+  private static final int MAX_COUNTED_SOURCES = 5;
   private static final double MAX_TARGET_NANOS = 1e9;
 
   /** The stall itself, the latency of the work behind it, and the catching up. */

@@ -11,7 +11,7 @@ import io.ecstream.core.plan.PlanSelector;
  */
 final class RunPacer {
   /** A flood at more sources than this has the interval of this many. */
-  private static final int MAX_PACED_SOURCE_COUNT = 6;
+  private static final int MAX_PACED_SOURCE_COUNT = 5;
 
   /** Beyond this, an event's wait outweighs the CPU time that longer runs save. */
   private static final long MAX_INTERVAL_NANOS = 15_000_000;

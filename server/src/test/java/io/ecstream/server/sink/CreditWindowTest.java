@@ -41,12 +41,12 @@ final class CreditWindowTest {
   }
 
   @Test
-  void theQueueOfAFloodGrowsWithTheSourcesUpTo240Millis() {
+  void theQueueOfAFloodGrowsWithTheSourcesUpTo200Millis() {
     window.setSourceCount(16);
     runFor(3000);
 
     assertThat(runFor(10_000)).isEqualTo(10_000 * capacityPerMilli);
-    assertThat(maxUnscoredCount).isBetween(220 * capacityPerMilli, 250 * capacityPerMilli);
+    assertThat(maxUnscoredCount).isBetween(180 * capacityPerMilli, 210 * capacityPerMilli);
   }
 
   @Test
