@@ -1,6 +1,6 @@
 """Samples the threads of a running bench and of its sink-1, then prints them and bench's figures.
 
-Usage: report.py SCENARIO BENCH_PID DIRECTORY, where bench writes DIRECTORY/figures and DIRECTORY/log.
+Usage: report.py SCENARIO BENCH_PID DIRECTORY, which has the output of bench in figures and log.
 """
 
 import json
