@@ -54,6 +54,26 @@ The lookup's share of the samples fell from 17.8% of 4,007 to 13.2% of 2,948, an
 - While a sink was down, 300 subscribers spent a quarter of their I/O threads' time on dialing it every 100 ms. They now dial every 500 ms while its peer serves them.
 - With 1,000 nearly idle subscribers, at 300 events/s, advancing and applying their positions was about a quarter of a role thread's 0.36 cores. One command for many positions would need a new rule in the log, and was not built.
 
+## Figures
+
+`experiments/subscriptions/measure` on an otherwise idle 32-core AMD EPYC virtual machine with an ext-family file system: 10 processors, 2 sources, 2 sinks, default heaps, no TLS, and
+1.5 million `freight` events/s with a label share of 2%. Each row is one run of 10 to 24 s, after a warm-up of 15 or 20 s. No result was wrong or missing.
+
+| Subscribers | Fault | Median, ms | p99.9, ms | Maximum, ms | p99.9 without a filter, ms | Both sinks, cores | `bench`, cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| None with a filter | | | | | 34 | 1.05 | 0.97 |
+| 8 shards | | 24 | 61 | 80 | 41 | 1.81 | 1.81 |
+| 1,000 | | 48 | 82 | 95 | 42 | 4.50 | 7.44 |
+| 1,000 | The busiest, with 30% of the events, is slow and not timed | 48 | 97 | 116 | 57 | 5.69 | 7.45 |
+| 1,000 | A sink is killed | 53 | 114 | 156 | 59 | 3.03 | 6.38 |
+| 1,000 | A sink is killed, and restarted 8 s later | 61 | 184 | 257 | 175 | 5.57 | 7.62 |
+
+The last run has little margin. Its maximum came at the kill, and its cores waited 153 s in total for the host during it and the first row, against 7 s for each other pair of runs. It was not repeated, so the restart and the host cannot be told apart as causes.
+The run with a slow subscriber has the same median as the one without, and a p99.9 that is 15 ms higher; its sinks also write every result to disk.
+
+Of the 7.4 cores of `bench`, the Java client's I/O threads take 3.5, the polling threads 2.25, and the comparison 0.26. A sink's API threads take 1.1 cores, its workers 0.5, its role thread 0.4, and the writer 0.13.
+That is about 1.7 cores more than without filters, and twice the roofline. The scan takes about 280 ns per result there, so its one thread would saturate near 3.5 million events/s with 1,000 filters. Dividing it among workers is the next step.
+
 ## Wrong guesses
 
 - **"The scan costs about 120 ns per result."** The first version took three times that, in cache misses: five for a lookup, and six for each gathered row. At 1.5 million/s its one thread would have been 60% busy.
