@@ -87,6 +87,8 @@ With a full table of 2^22 and sinks of 640 MiB, on the overloaded machine, an ex
 It reached 0.7 to 1.2 million events/s after its warm-up, with no wrong result among 35 million and no gap above 96 ms. Its latency says nothing, since events queued from the start.
 The two sinks took 2.3 µs of CPU time per event, with the restart of one, and the sources 1.6; with 2^14 weights on [an idle machine](cheap-messages.md#other-loads) those were 0.89 and 1.15.
 
+In a profile of the sink that takes the snapshots, at 570,000 events/s with 2% labels on the same machine, the lookups were 24% of its CPU time, as they were with 2^14 weights. Training was 8%, and encoding the snapshots 2%.
+
 ## Not built
 
 - **Loading a table before its import or rollback is ordered.** Output pauses while the sinks load it.
