@@ -10,7 +10,11 @@ import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.runtime.NodeLiveness;
 import io.ecstream.server.wire.AddHolder;
 import io.ecstream.server.wire.Command;
-import java.util.LinkedHashSet;
+import io.ecstream.server.wire.RecordId;
+import io.ecstream.server.wire.RecordReference;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Predicate;
 import java.util.List;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -23,6 +27,12 @@ import org.slf4j.LoggerFactory;
  */
 final class HolderReplacer {
   private static final Logger LOGGER = LoggerFactory.getLogger(HolderReplacer.class);
+
+  /**
+   * Every node rebuilds the affected spans on its role thread. All those of a long outage at once
+   * would pause the acknowledgements for over a second (journal/outage-capacity.md).
+   */
+  static final int MAX_SPANS_PER_SCAN = 4096;
 
   private final String nodeId;
   private final ClusterView view;
@@ -55,18 +65,36 @@ final class HolderReplacer {
       return;
     }
     BatchOrder order = replica.getState().getOrder();
-    Set<List<String>> holderLists = new LinkedHashSet<>();
-    for (BatchSpan span : order.listSpans(0)) {
-      if (span.getFirst().getBatch() < scanEndBatch) {
-        holderLists.add(span.getFirst().getRecord().getHolderIdsList());
-      }
-    }
-    for (List<String> holderIds : holderLists) {
-      if (needsLocalCopy(holderIds, nowNanos)) {
-        proposeAddition(holderIds);
-      }
-    }
+    listAdditions(order, scanEndBatch, holderIds -> needsLocalCopy(holderIds, nowNanos))
+        .forEach(this::proposeAddition);
     scanEndBatch = order.getNextBatch();
+  }
+
+  /**
+   * Returns a command for each list of holders that {@code needsCopy} accepts. Together they cover
+   * the oldest whole runs below {@code maxEndBatch}, up to {@link #MAX_SPANS_PER_SCAN}.
+   */
+  static List<AddHolder> listAdditions(
+      BatchOrder order, long maxEndBatch, Predicate<List<String>> needsCopy) {
+    Map<List<String>, Boolean> needsByHolders = new LinkedHashMap<>();
+    long endBatch = 0;
+    int spanCount = 0;
+    RecordId previousId = null;
+    for (BatchSpan span : order.listSpans(0)) {
+      RecordReference record = span.getFirst().getRecord();
+      if (span.getFirst().getBatch() >= maxEndBatch
+          || (spanCount >= MAX_SPANS_PER_SCAN && !record.getId().equals(previousId))) {
+        break;
+      }
+      spanCount += needsByHolders.computeIfAbsent(record.getHolderIdsList(), needsCopy::test) ? 1 : 0;
+      endBatch = span.getEndBatch();
+      previousId = record.getId();
+    }
+    AddHolder addition = AddHolder.newBuilder().setEndBatch(endBatch).build();
+    return needsByHolders.keySet().stream()
+        .filter(needsByHolders::get)
+        .map(holderIds -> addition.toBuilder().addAllExpectedHolderIds(holderIds).build())
+        .toList();
   }
 
   private boolean needsLocalCopy(List<String> holderIds, long nowNanos) {
@@ -84,18 +112,14 @@ final class HolderReplacer {
     return eligibleIds.contains(nodeId) && usableIds.stream().noneMatch(eligibleIds::contains);
   }
 
-  private void proposeAddition(List<String> holderIds) {
+  private void proposeAddition(AddHolder addition) {
     LOGGER.info(
         "The usable holders among {} are in one zone; proposing to copy their payload below micro-batch {}",
-        holderIds,
-        scanEndBatch);
+        addition.getExpectedHolderIdsList(),
+        addition.getEndBatch());
     pendingCommandCount++;
     replica.submitCommand(
-        Command.newBuilder()
-            .setAddHolder(
-                AddHolder.newBuilder()
-                    .addAllExpectedHolderIds(holderIds)
-                    .setEndBatch(scanEndBatch)),
+        Command.newBuilder().setAddHolder(addition),
         outcome -> pendingCommandCount--);
   }
 }

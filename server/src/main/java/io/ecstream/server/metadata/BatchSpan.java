@@ -126,9 +126,14 @@ public final class BatchSpan {
     return subspan;
   }
 
-  /** {@code newFirst} may differ only in the fields that all entries share, and in its labels. */
+  /**
+   * {@code newFirst} may differ only in the fields that all entries share, and in its labels. The
+   * spans share their array, since only the commit that has created a span appends to it.
+   */
   BatchSpan withFirst(OrderedBatch newFirst) {
-    return new BatchSpan(newFirst, Arrays.copyOf(following, followingByteCount));
+    BatchSpan changed = new BatchSpan(newFirst, following);
+    changed.followingByteCount = followingByteCount;
+    return changed;
   }
 
   private void appendBatch(int eventCount, int labelledCount, long resultBytes) {

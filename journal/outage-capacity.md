@@ -1,0 +1,35 @@
+# Ten minutes without scoring
+
+## Problem
+
+At 3,000 micro-batches/s, 10 minutes are 1.8 million micro-batches, in 120,000 runs at 200 a second and in up to 480,000 with shorter runs.
+The order held 1,000,000 micro-batches in 100,000 [spans](order-spans.md), and busy producers are refused at three quarters of any limit.
+
+## Decision
+
+- **The limit of 100,000 spans stays.** A span takes about 1 KB on the heap, and a controller has 384 to 512 MiB for its state, two snapshots and their copies.
+- **Runs grow with the spans in use** (`OutagePacing`). All sources together close one per 40 ms times the used fraction, so 75,000 spans last over 18 minutes, whatever the usual interval and the number of sources.
+  A run may hold what its source commits in that interval, up to 4 MiB. No detector of an outage is needed: a working cluster retains about 100 spans, which gives 0.04 ms.
+- **A micro-batch takes 8 bytes instead of 16, and 3,000,000 may be retained.** Its first row is implied, so a micro-batch after a rejected request starts another span. A full snapshot grows from 16 to 24 MB of them, not to 48.
+
+| Rejected | Reason |
+| --- | --- |
+| Varints, about 7 bytes | No random access, and a run can have 30,000 micro-batches |
+| One long interval from 400 ms of outage on | Delays acknowledgements in short outages, which need no more spans |
+| Not counting unscored micro-batches against the result index | Scoring would have to stop at that limit, so one absent subscriber would stop the others' results |
+
+## The other bounds
+
+| Bound | At 1.8 million micro-batches |
+| --- | --- |
+| `backlog.max_bytes` | 4 KiB per micro-batch, which is 7.4 GB, beside the events |
+| The result index | 0.59 of its limit with the default heap of 3 GiB and one sink pair. Below 2.4 GiB, or with more pairs, it binds first |
+| Runs of 4 MiB | 75,000 hold 300 GB, which `gaussian` rows reach after 9 minutes at 1.5 million events/s |
+| Snapshots | A controller's log files took 56 MB. Leaders changed about once in 30 s, most likely while they built a snapshot |
+
+## Measurements
+
+`experiments/outage/measure`: real processes with default heaps, 30,000 events/s in micro-batches of 10, and all processors paused for 600 s. A controller, a source and a sink were killed and started again in the last two minutes.
+Other work kept the 32 cores at a load average of 40 to 120, so the times are upper bounds.
+
+RESULTS_TABLE
