@@ -2,12 +2,16 @@ package io.ecstream.server.results;
 
 /**
  * Keeps the disk ahead of one Subscribe call, by as many offsets as the call has passed in about
- * the last 100 ms. With one read at a time, the latency of a busy disk would limit a lagging
+ * the last 400 ms. With one read at a time, the latency of a busy disk would limit a lagging
  * subscriber to less than the input rate, and it would never catch up
  * (journal/lagging-subscriber.md).
  */
 final class ReadAhead {
-  private static final double TIME_CONSTANT_NANOS = 100e6;
+  /** The rate can grow only while the disk's latency is below this time. */
+  private static final double TIME_CONSTANT_NANOS = 400e6;
+
+  /** About 8 MB for each of four stripes, so that one does not take all of the store's memory. */
+  private static final long MAX_OFFSET_COUNT = 1_000_000;
 
   private final Stripe stripe;
   private long lastOffset;
@@ -31,7 +35,7 @@ final class ReadAhead {
     prefetchedOffset =
         store.prefetchResults(
             Math.max(offset, prefetchedOffset),
-            offset + (long) recentOffsetCount,
+            offset + Math.min(MAX_OFFSET_COUNT, (long) recentOffsetCount),
             stripe::containsBatch,
             nowNanos);
   }

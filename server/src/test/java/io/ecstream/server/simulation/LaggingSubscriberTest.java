@@ -20,7 +20,7 @@ final class LaggingSubscriberTest {
   /** With one read at a time, the stripes would need longer than the input took. */
   private static final int STRIPE_WIDTH = 4;
 
-  private static final long DISK_DELAY_NANOS = 25_000_000;
+  private static final long DISK_DELAY_NANOS = 100_000_000;
 
   @Test
   void readsABacklogFromASlowDiskFasterThanItArrived() {
@@ -57,7 +57,7 @@ final class LaggingSubscriberTest {
           SinkRole.class,
           role -> role.getSubscriberRequests().subscribe(request, new ClientConnection(), call));
     }
-    run.runForMillis(INPUT_MILLIS / 4);
+    run.runForMillis(INPUT_MILLIS / 2);
 
     assertThat(closeStatuses).isEmpty();
     assertThat(batches)
