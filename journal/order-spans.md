@@ -19,6 +19,8 @@ snapshots have one span per micro-batch, and so keep their limits without a seco
 
 A commit also looks up a range's producer three times instead of six, updates the sink pairs once, and builds the responses only on its proposer.
 
+[Later](outage-capacity.md), a micro-batch shrank to 8 bytes, and the limit rose to 3,000,000.
+
 ## Rejected
 
 | Option | Reason |

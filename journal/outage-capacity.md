@@ -32,4 +32,14 @@ The order held 1,000,000 micro-batches in 100,000 [spans](order-spans.md), and b
 `experiments/outage/measure`: real processes with default heaps, 30,000 events/s in micro-batches of 10, and all processors paused for 600 s. A controller, a source and a sink were killed and started again in the last two minutes.
 Other work kept the 32 cores at a load average of 40 to 120, so the times are upper bounds.
 
-RESULTS_TABLE
+The first run absorbed 1.8 million micro-batches without a refusal, and drained them in 61 s. All 23.6 million results were right.
+At its end, a controller had 94 to 110 MiB of live objects, a source 217 and a sink 121. It showed two defects:
+
+| Defect | Cause | Fix |
+| --- | --- | --- |
+| Acknowledgements took 34 s during the drain | A restarted sink measures no rate until the commits that it has missed are scored, so its credit was that of an idle cluster | After an outage, the unused credit may also be an eighth of the backlog (`CreditWindow`) |
+| They paused for 1.8 s after the source's kill | Each node added a holder to 45,000 spans in one step, for each of seven proposals | A scan proposes at most 4,096 spans (`HolderReplacer`) |
+
+Reading the code found a third: after a long pause, a holder built every missed micro-batch as a message, only to estimate the rate.
+
+In a second run, the machine ran out of memory after 105 s and ended the load generator.

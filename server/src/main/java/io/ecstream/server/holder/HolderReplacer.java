@@ -13,10 +13,9 @@ import io.ecstream.server.wire.Command;
 import io.ecstream.server.wire.RecordId;
 import io.ecstream.server.wire.RecordReference;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import java.util.List;
-import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -86,7 +85,8 @@ final class HolderReplacer {
           || (spanCount >= MAX_SPANS_PER_SCAN && !record.getId().equals(previousId))) {
         break;
       }
-      spanCount += needsByHolders.computeIfAbsent(record.getHolderIdsList(), needsCopy::test) ? 1 : 0;
+      spanCount +=
+          needsByHolders.computeIfAbsent(record.getHolderIdsList(), needsCopy::test) ? 1 : 0;
       endBatch = span.getEndBatch();
       previousId = record.getId();
     }
@@ -119,7 +119,6 @@ final class HolderReplacer {
         addition.getEndBatch());
     pendingCommandCount++;
     replica.submitCommand(
-        Command.newBuilder().setAddHolder(addition),
-        outcome -> pendingCommandCount--);
+        Command.newBuilder().setAddHolder(addition), outcome -> pendingCommandCount--);
   }
 }
