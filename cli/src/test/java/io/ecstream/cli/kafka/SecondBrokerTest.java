@@ -157,7 +157,7 @@ class SecondBrokerTest extends SecondBrokerFixture {
       writer.send(createLabelledRecord(2)).get();
 
       assertThatThrownBy(writer::commitTransaction)
-          .hasMessageContainingAll("has replaced its producer id", "kafka-transactions.sh");
+          .hasMessageContainingAll("no longer knows its producer id", "kafka-transactions.sh");
       formerWriter.abortTransaction();
     }
   }
