@@ -6,8 +6,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,14 +30,11 @@ class RandomArrivalTest extends TopologyFixture {
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
   void writesTheEventsOfTheReference(long seed) {
     Random random = new Random(seed);
-    matchesStreams = seed % 2 == 0;
-    startJoin(1, true);
-    List<Input> inputs = createInputs(random);
-    Collections.shuffle(inputs, random);
+    List<Input> inputs = startJoinAndShuffleInputs(seed, random);
 
     List<String> output = new ArrayList<>();
     for (int count = 1; count <= inputs.size(); count++) {
-      sendInput(inputs.get(count - 1), random);
+      sendInput(inputs.get(count - 1), WINDOW_SECONDS * 1_000, random);
       output.addAll(readOutputWithoutBarrier());
       if (count % 100 == 0) {
         assertThat(output)
@@ -51,6 +50,41 @@ class RandomArrivalTest extends TopologyFixture {
         .containsExactlyInAnyOrderElementsOf(computeOutput(inputs));
     assertThat(skippedRecords).isNotEmpty().hasSameSizeAs(readDeadLetters());
     assertStoresAreEmpty();
+  }
+
+  /** A match that waits for a barrier is dropped only by a contradiction. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void writesEveryUncontradictedEventIfTheTimestampsAreWindowsApart(long seed) {
+    Random random = new Random(seed);
+    List<Input> inputs = startJoinAndShuffleInputs(seed, random);
+
+    List<String> output = new ArrayList<>();
+    for (int count = 1; count <= inputs.size(); count++) {
+      sendInput(inputs.get(count - 1), 1 << 30, random);
+      if (count % 100 == 0 || count == inputs.size()) {
+        output.addAll(readOutput());
+        List<Input> sent = inputs.subList(0, count);
+        assertThat(output)
+            .doesNotHaveDuplicates()
+            .isSubsetOf(computeOutput(sent))
+            .containsAll(computeUncontradictedOutput(sent));
+      }
+    }
+    advanceClock(2 * WINDOW_SECONDS + 3);
+
+    assertThat(readOutput()).isEmpty();
+    assertThat(computeUncontradictedOutput(inputs)).hasSizeGreaterThan(ID_COUNT / 3);
+    assertThat(skippedRecords).isNotEmpty().hasSameSizeAs(readDeadLetters());
+    assertStoresAreEmpty();
+  }
+
+  private List<Input> startJoinAndShuffleInputs(long seed, Random random) {
+    matchesStreams = seed % 2 == 0;
+    startJoin(1, true);
+    List<Input> inputs = createInputs(random);
+    Collections.shuffle(inputs, random);
+    return inputs;
   }
 
   private List<Input> createInputs(Random random) {
@@ -94,7 +128,7 @@ class RandomArrivalTest extends TopologyFixture {
     inputs.addAll(Collections.nCopies(copyCount, input));
   }
 
-  private void sendInput(Input input, Random random) {
+  private void sendInput(Input input, int timestampBoundMillis, Random random) {
     String labelId = input.labelId == null ? "" : "'label_id':%s,".formatted(input.labelId);
     String value =
         switch (input.topic) {
@@ -111,10 +145,7 @@ class RandomArrivalTest extends TopologyFixture {
                       input.value);
         };
     sendRecord(
-        input.topic,
-        random.nextBoolean() ? "a" : "b",
-        value,
-        random.nextInt(WINDOW_SECONDS * 1_000));
+        input.topic, random.nextBoolean() ? "a" : "b", value, random.nextInt(timestampBoundMillis));
   }
 
   /** Returns the JSON without its closing brace. */
@@ -129,25 +160,37 @@ class RandomArrivalTest extends TopologyFixture {
     List<String> output = new ArrayList<>();
     for (Input event : selectInputs(inputs, "events").toList()) {
       List<Input> related = selectRelatedInputs(inputs, event);
-      for (int count = 1; count <= related.size(); count++) {
-        List<Input> prefix = related.subList(0, count);
-        List<Input> results = selectInputs(prefix, "results").toList();
-        List<Integer> labels = selectInputs(prefix, "labels").map(Input::value).distinct().toList();
-        if (selectInputs(prefix, "events").toList().equals(List.of(event))
-            && results.size() == 1
-            && labels.size() == 1) {
-          output.add(
-              "%s %s,'late':%d,'served_prediction':%s}"
-                  .formatted(
-                      event.stream,
-                      formatEvent(event),
-                      labels.getFirst(),
-                      results.getFirst().value / 1000.0));
-          break;
-        }
-      }
+      IntStream.rangeClosed(1, related.size())
+          .mapToObj(count -> findMatch(event, related.subList(0, count)))
+          .flatMap(Optional::stream)
+          .findFirst()
+          .ifPresent(output::add);
     }
     return output;
+  }
+
+  private static List<String> computeUncontradictedOutput(List<Input> inputs) {
+    return selectInputs(inputs, "events")
+        .flatMap(event -> findMatch(event, selectRelatedInputs(inputs, event)).stream())
+        .toList();
+  }
+
+  /** Returns the labelled event if {@code related} has its three parts and no contradiction. */
+  private static Optional<String> findMatch(Input event, List<Input> related) {
+    List<Input> results = selectInputs(related, "results").toList();
+    List<Integer> labels = selectInputs(related, "labels").map(Input::value).distinct().toList();
+    if (!selectInputs(related, "events").toList().equals(List.of(event))
+        || results.size() != 1
+        || labels.size() != 1) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "%s %s,'late':%d,'served_prediction':%s}"
+            .formatted(
+                event.stream,
+                formatEvent(event),
+                labels.getFirst(),
+                results.getFirst().value / 1000.0));
   }
 
   /** The first label of a group reaches {@code event}, unless a second one precedes the event. */
