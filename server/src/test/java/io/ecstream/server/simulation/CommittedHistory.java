@@ -39,6 +39,7 @@ final class CommittedHistory {
   private final List<Consumer<OrderedBatch>> listeners = new ArrayList<>();
   private final List<Runnable> membershipListeners = new ArrayList<>();
   private long lastAcknowledgedBatch = SubmittedRequest.NOT_ORDERED;
+  private long earlyBatchCount;
 
   CommittedHistory(Job job) {
     expectedResults = new ExpectedResults(job);
@@ -83,6 +84,11 @@ final class CommittedHistory {
     return ByteString.copyFromUtf8(Integer.toString(attemptsById.size() - 1));
   }
 
+  /** Returns the number of micro-batches whose run was dispatched before its commit. */
+  long getEarlyBatchCount() {
+    return earlyBatchCount;
+  }
+
   int countAttempts() {
     return attemptsById.size();
   }
@@ -116,6 +122,7 @@ final class CommittedHistory {
                 .findFirst()
                 .orElseThrow();
         appendMicroBatch(batch, commit);
+        earlyBatchCount += commit.hasSinkPair() ? 1 : 0;
       }
     }
     long confirmedEpoch = state.getMembers().getMembership().getConfirmedList().getEpoch();

@@ -135,6 +135,14 @@ public record Scenario(Kind kind, ClusterConfig config, long maxQueueBytes) {
     return withNodes(replaceSinks(config.nodes(), pairCount));
   }
 
+  /** Returns this scenario with 3 to 5 sources, 1 to 3 pairs, and a plan that dispatches early. */
+  Scenario withEarlyDispatch(RandomGenerator random) {
+    List<NodeConfig> nodes =
+        createNodes(random.nextInt(3, 6), random.nextInt(1, 3), config.getGroupSize());
+    return withNodes(replaceSinks(nodes, random.nextInt(1, 4)))
+        .withSetting(random.nextBoolean() ? "plan=lookahead" : "plan=handoff", maxQueueBytes);
+  }
+
   /** Returns this scenario with the controller, source and sink of each index on one host. */
   Scenario withSharedHosts() {
     return withNodes(config.nodes().stream().map(Scenario::moveToSharedHost).toList());
@@ -255,6 +263,10 @@ public record Scenario(Kind kind, ClusterConfig config, long maxQueueBytes) {
   }
 
   Scenario withLimits(long maxBacklogBytes, long newMaxQueueBytes) {
+    return withSetting("backlog.max_bytes=" + maxBacklogBytes, newMaxQueueBytes);
+  }
+
+  private Scenario withSetting(String assignment, long newMaxQueueBytes) {
     return new Scenario(
         kind,
         new ClusterConfig(
@@ -263,8 +275,7 @@ public record Scenario(Kind kind, ClusterConfig config, long maxQueueBytes) {
             config.dataPieceCount(),
             config.parityPieceCount(),
             config.subscriptions(),
-            SettingsFormat.applyAssignments(
-                config.settings(), List.of("backlog.max_bytes=" + maxBacklogBytes)),
+            SettingsFormat.applyAssignments(config.settings(), List.of(assignment)),
             null,
             config.nodes()),
         newMaxQueueBytes);

@@ -25,6 +25,7 @@ final class Simulation {
       Kind kind,
       long longestGapNanos,
       long eventCount,
+      long earlyBatchCount,
       long scheduledTaskCount,
       long historyHash) {}
 
@@ -147,6 +148,33 @@ final class Simulation {
     return simulation;
   }
 
+  /**
+   * Returns a run under any faults whose sources dispatch runs of several requests early. By the
+   * seed, it has job updates, those with hashed columns, scaling updates, or packable events.
+   */
+  static Simulation createWithEarlyDispatch(long seed) {
+    int variant = Math.floorMod(seed, 4);
+    Simulation simulation =
+        new Simulation(
+            seed,
+            random -> {
+              Scenario scenario =
+                  Scenario.drawScenario(random, Kind.CHAOS).withEarlyDispatch(random);
+              return variant == 1 ? scenario.withHashedColumns(random) : scenario;
+            },
+            List.of(
+                    Workload.Variant.JOB_UPDATES,
+                    Workload.Variant.JOB_UPDATES,
+                    Workload.Variant.SCALING_UPDATES,
+                    Workload.Variant.PACKABLE_EVENTS)
+                .get(variant));
+    simulation.workload.addBusyProducers(simulation.cluster, simulation.timing);
+    if (seed % 3 == 0) {
+      simulation.members.startRandomChanges(/* mayStopProcessors= */ true);
+    }
+    return simulation;
+  }
+
   /** Returns a run under any faults in which controllers, sources and sinks share three hosts. */
   static Simulation createWithSharedHosts(long seed) {
     return new Simulation(
@@ -247,6 +275,7 @@ final class Simulation {
         scenario.kind(),
         timing.getLongestGapNanos(),
         cluster.history.getExpectedResults().getEndOffset(),
+        cluster.history.getEarlyBatchCount(),
         cluster.scheduler.getScheduledEventCount(),
         cluster.history.getState().getHistoryHash());
   }

@@ -3,6 +3,7 @@ package io.ecstream.server.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -82,6 +83,12 @@ final class SimulationTest {
   }
 
   @Test
+  void keepsEveryPromiseWithEarlyDispatch() throws InterruptedException {
+    assertThat(runSeeds("0..23", Simulation::createWithEarlyDispatch))
+        .anyMatch(summary -> summary.earlyBatchCount() > 0);
+  }
+
+  @Test
   void keepsEveryPromiseOnSharedHosts() throws InterruptedException {
     runSeeds("0..39", Simulation::createWithSharedHosts);
   }
@@ -125,8 +132,9 @@ final class SimulationTest {
         .isLessThan(50_000_000);
   }
 
-  private static void runSeeds(String defaultSeeds, LongFunction<Simulation> createSimulation)
-      throws InterruptedException {
+  @CanIgnoreReturnValue
+  private static List<Simulation.Summary> runSeeds(
+      String defaultSeeds, LongFunction<Simulation> createSimulation) throws InterruptedException {
     String[] bounds = System.getProperty("simulation.seeds", defaultSeeds).split("\\.\\.", -1);
     int threadCount =
         Integer.getInteger(
@@ -158,6 +166,7 @@ final class SimulationTest {
     if (!failures.isEmpty()) {
       throw new AssertionError(failures.getFirst().getMessage(), failures.getFirst().getCause());
     }
+    return summaries;
   }
 
   @Test
@@ -171,10 +180,11 @@ final class SimulationTest {
 
   private static void printTotals(Scenario.Kind kind, List<Simulation.Summary> summaries) {
     System.out.printf(
-        "%s: %d seeds passed, %d events checked, longest gap %.1f ms%n",
+        "%s: %d seeds passed, %d events checked, %d early micro-batches, longest gap %.1f ms%n",
         kind,
         summaries.size(),
         summaries.stream().mapToLong(Simulation.Summary::eventCount).sum(),
+        summaries.stream().mapToLong(Simulation.Summary::earlyBatchCount).sum(),
         summaries.stream().mapToLong(Simulation.Summary::longestGapNanos).max().orElseThrow()
             / 1e6);
   }

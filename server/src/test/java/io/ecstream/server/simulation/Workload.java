@@ -24,6 +24,7 @@ final class Workload {
   final List<ModelSubscriber> subscribers = new ArrayList<>();
   final List<FilteredSubscriber> filteredSubscribers = new ArrayList<>();
   final List<ShardSubscriber> shardSubscribers = new ArrayList<>();
+  private final EventGenerator generator;
   private final Administrator administrator;
 
   Workload(SimulatedCluster cluster, Kind kind, TimingChecker timing) {
@@ -31,7 +32,7 @@ final class Workload {
   }
 
   Workload(SimulatedCluster cluster, Kind kind, TimingChecker timing, Variant variant) {
-    EventGenerator generator =
+    generator =
         variant == Variant.PACKABLE_EVENTS
                 || ((variant == Variant.STREAM_FILTERS || variant == Variant.SHARDS)
                     && kind == Kind.CHAOS)
@@ -61,6 +62,13 @@ final class Workload {
         variant == Variant.JOB_UPDATES || variant == Variant.SCALING_UPDATES
             ? new JobAdministrator(cluster, producers, variant == Variant.SCALING_UPDATES)
             : new ModelAdministrator(cluster);
+  }
+
+  /** Adds enough load that a run has the requests of several producers. */
+  void addBusyProducers(SimulatedCluster cluster, TimingChecker timing) {
+    for (int index = 0; index < 6; index++) {
+      producers.add(new ModelProducer(cluster, "busy-" + index, generator, timing, 10_000_000));
+    }
   }
 
   /** Returns the offset below which every subscriber has saved the results. */
