@@ -43,3 +43,15 @@ At its end, a controller had 94 to 110 MiB of live objects, a source 217 and a s
 Reading the code found a third: after a long pause, a holder built every missed micro-batch as a message, only to estimate the rate.
 
 In a second run, the machine ran out of memory after 105 s and ended the load generator.
+
+The third, with both fixes and a load average of 90 to 190, again had no refusal and no wrong result. The backlog of 1.8 million micro-batches drained in 25 s.
+
+| Phase | Acknowledgements' p99.9 in ms, first run | Third run | Their longest gap, first run | Third run |
+| --- | --- | --- | --- | --- |
+| Outage | 110 | 150 | 156 | 178 |
+| Controller's restart | 117 | 152 | 115 | 138 |
+| Source's restart | 1,845 | 2,136 | 1,789 | 1,218 |
+| Sink's restart | 319 | 342 | 249 | 335 |
+| Drain | 34,537 | 152 | 522 | 129 |
+
+The source's restart still exceeds the 1 s of P8 on that machine, and was not profiled. Each addition of a holder still makes every node check all of its retained records.
