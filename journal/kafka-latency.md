@@ -92,6 +92,7 @@ One machine with 32 AMD EPYC cores and ext4, 10 processors, `freight` events wit
 
 The transaction is still the longest wait: three rounds of about 12 ms with replicas. The brokers used 6 to 11 cores, and were probably still compiling.
 Three runs with one broker at 500,000 to 2 million events/s reached their time limit before they printed any figure.
+With all changes, 500,000 events/s overloaded the 7 cores that a busy machine left: the events took 8.5 s to reach the broker, and the export had written 5.2 of 11.25 million results, none wrong, when the run ended.
 
 The script's mode for separate hosts ran on three loopback addresses of an overloaded machine, with two brokers, imports, exports and load generators. After the kill of an export and an import,
 the `read_committed` consumers had all 325,000 results once, and the `read_uncommitted` ones 3,992 repeats.
