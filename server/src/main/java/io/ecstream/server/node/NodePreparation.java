@@ -6,6 +6,7 @@ import io.ecstream.core.KernelWarmUp;
 import io.ecstream.core.coding.ErasureCode;
 import io.ecstream.core.model.Job;
 import io.ecstream.server.consensus.ElectionWarmUp;
+import io.ecstream.server.source.SourceWarmUp;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -31,7 +32,11 @@ final class NodePreparation {
     return switch (node.role()) {
       case CONTROLLER -> List.of(ElectionWarmUp::warmUpElections);
       case PROCESSOR -> List.of(() -> KernelWarmUp.warmUpProcessor(job, code));
-      case SOURCE -> List.of(HeapWarmUp::expandHeap, () -> KernelWarmUp.warmUpEncoder(job, code));
+      case SOURCE ->
+          List.of(
+              HeapWarmUp::expandHeap,
+              () -> KernelWarmUp.warmUpEncoder(job, code),
+              () -> SourceWarmUp.warmUpRequestPath(code));
       case SINK ->
           List.of(
               HeapWarmUp::expandHeap,
