@@ -58,5 +58,15 @@ P5 held in every step. **P8 was missed in 2 of 53 steps, with 291 and 219 ms.** 
 A producer avoids a source for about 2 s after it reconnects, because it is still slow. So the kill of the other source brings the first request that the new JVM has ever seen.
 Its class-loading log showed that in each such kill: about 125 classes and lambdas, from gRPC's deframer to the pieces, load one after another between the kill and the first result, and the code then runs interpreted.
 
-[A patch](../experiments/upgrade/source-warm-up.patch) runs the validation, the payload format and the pieces before the source listens. It cannot reach gRPC, the commit or the dispatch, which need [a temporary cluster](start-time.md#the-first-seconds-of-a-load).
+`SourceWarmUp` runs the validation, the payload format and the pieces before the source listens. It cannot reach gRPC, the commit or the dispatch, which need [a temporary cluster](start-time.md#the-first-seconds-of-a-load).
 On a busy machine at 20,000 events/s, eight immediate kills had gaps of 141 to 365 ms without it, and 144 to 319 with it. After a wait of 5 s, two kills each had 72 and 119, and 59 and 145.
+
+On the idle machine, `experiments/upgrade/measure-restarts 100000` gave these worst latencies per kill, in one run per row:
+
+| Sources and sinks | Immediate kills, ms | After a wait of 8 s, ms |
+| --- | --- | --- |
+| Heaps of 384 MiB, no caches, without the warm-up | 273, 246, 282, 227, 218 | 117 |
+| The same, with it | 241, 206, 174, 197, 173 | 114 |
+| Default heaps and ahead-of-time caches, without it | 351, 400, 297, 358 | 124 |
+
+So it gains about 50 ms, and the limit is still missed in some immediate kills. **A wrong guess:** that the caches would hide the delay. That row is worse, for an unknown reason.

@@ -92,3 +92,4 @@ So the earlier rows with a round trip measure that link. The bytes now have the 
 
 The simulation does not show the last row's overload. With a round trip of 10 ms on every link, 2, 4 and 8 sources all had a median of 84 to 89 ms and a maximum of 132; with 2 ms, 22 to 25 and 34.
 A result thus needs about eight round trips in sequence.
+Nor did a later build with early dispatch on all 32 cores: 236 bytes per event, a median of 79 ms and a p99.9 of 255. Which of the two differences ended the overload is unknown.
