@@ -1,4 +1,4 @@
-# Prometheus alert rules; see docs/monitoring.md. Scrape each cluster as one job whose name starts
+# Prometheus alert rules; see docs/reference/monitoring.md. Scrape each cluster as one job whose name starts
 # with "ecstream". A source or sink without controllers sees no commits, so it counts as down.
 groups:
   - name: ecstream-availability
@@ -181,7 +181,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: >-
-            A loaded {{ $labels.certificate }} certificate expires in {{ $value | humanizeDuration }}. Renew it and the clients' (docs/security.md); a node logs files that it cannot load.
+            A loaded {{ $labels.certificate }} certificate expires in {{ $value | humanizeDuration }}. Renew it and the clients' (docs/reference/security.md); a node logs files that it cannot load.
       - alert: EcstreamLogLinesDropped
         expr: increase(ecstream_log_dropped_lines_total[10m]) > 0
         labels: {severity: warning}

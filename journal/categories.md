@@ -63,6 +63,6 @@ The Kafka figure is the thread CPU time of `EventDecoder` on 100,000 flat record
 
 ## The held-out group
 
-It had been run once for the earlier defaults, and gained four files with text columns. docs/model.md has the result. One rule changed after its first run here:
+It had been run once for the earlier defaults, and gained four files with text columns. docs/reference/model.md has the result. One rule changed after its first run here:
 HealthInsurance gave 0.4474 against Vowpal Wabbit's 0.4368, because its education `none` is a word for a missing value. `job init` now accepts `none` as a
 category, which gives 0.4383, and moves ResumeNames by 0.0001. No rate changed.

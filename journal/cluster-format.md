@@ -1,7 +1,7 @@
 # Forming a cluster needs a marker
 
 **Problem.** Three empty controllers always formed a new cluster. So every start that missed the data served as an empty cluster under the old id:
-[a linked directory](bug-linked-directory-starts-empty.md), [a linked file](bug-linked-file-starts-empty.md), or unmounted volumes.
+[a linked directory](bugs/operations/linked-directory-starts-empty.md), [a linked file](bugs/operations/linked-file-starts-empty.md), or unmounted volumes.
 Two checks of paths covered half of the links, and two expected failures showed that no check of a path can cover the rest.
 
 **Decision.** Creation is explicit. `cluster format`, or the `cluster start` that writes a new `cluster.yaml`, stores a marker, and the path checks are deleted.

@@ -1,10 +1,10 @@
 # The cost of the correctness fixes
 
-The fixes after `b1ccc64b` changed the event path, most of all [the sources' parts of the credit](bug-overload-with-many-sources.md).
+The fixes after `b1ccc64b` changed the event path, most of all [the sources' parts of the credit](bugs/latency/overload-with-many-sources.md).
 That change had lowered the output of 4 sources on 4 saturated cores by a third to a half, so these runs decided whether it stays.
 
 **It stays.** On 32 cores the output under an overload did not fall: the median was 6.45 million events/s, against 6.26 before.
-The main job was slower in two of three runs, but not in a later comparison that includes the same fixes. The loss on 4 cores is [partly fixed](bug-overload-without-spare-cpu.md).
+The main job was slower in two of three runs, but not in a later comparison that includes the same fixes. The loss on 4 cores is [partly fixed](bugs/latency/overload-without-spare-cpu.md).
 
 ## Method
 

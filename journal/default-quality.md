@@ -9,7 +9,7 @@ with 0.9% positives, 0.589 against 0.573 with one-hot columns, and 0.575 against
 
 Public data sets were divided into a tuning group and a held-out group before any run
 (`bench/peers/quality/datasets.py`). Options were compared on the tuning group, the 0.9% file, a small file with
-a text column and the flights of docs/model.md, with a C model of the update rule that reproduces the 0.254. The held-out group
+a text column and the flights of docs/reference/model.md, with a C model of the update rule that reproduces the 0.254. The held-out group
 was run once, with the finished command, and nothing was changed afterwards.
 
 A figure below is the log loss divided by the base rate's.
@@ -113,7 +113,7 @@ Held-out group. 0.3.0 is worse than a constant on 5 of 14 files, and the new job
 
 The cost is slower learning where many sparse columns all carry signal: spam, DNA and OJ are worse than under 0.3.0.
 
-On the flights of docs/model.md, jobs derived from all rows, the first 20,000 and the first 2,000 give 0.4707, 0.4698 and 0.4691
+On the flights of docs/reference/model.md, jobs derived from all rows, the first 20,000 and the first 2,000 give 0.4707, 0.4698 and 0.4691
 (0.3.0: 0.4761, 0.4848, 0.4818). The 0.9% file gives 0.0481 against 0.0502.
 
 The squared loss gets the same scales and rate formula, without tuning. RMSE on shuffled, one-hot encoded files:

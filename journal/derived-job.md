@@ -11,10 +11,10 @@ margin by `learning_rate * batch size * x^2` times the mean residual, so trainin
 
 ## Options
 
-Progressive log loss from a NumPy implementation of docs/model.md, with micro-batches of 500. The job
+Progressive log loss from a NumPy implementation of docs/reference/model.md, with micro-batches of 500. The job
 is derived from all rows or from the first ones, and then runs on all rows.
 
-- Flights: the 336,776 rows of docs/model.md; base rate 0.5564.
+- Flights: the 336,776 rows of docs/reference/model.md; base rate 0.5564.
 - Synthetic: 1,000,000 rows 30 s apart, with epoch seconds and 5 Gaussian features; base rate 0.5758.
 
 | Job | Flights: all | 20,000 | 2,000 | Synthetic: all | 20,000 | 2,000 |

@@ -8,7 +8,7 @@ With every source stopped for a quarter of the time, the median was 56 ms instea
 
 ## Design
 
-The source dispatches a run while its record is being synced, and the sinks send the versions to the processors. [The architecture](../docs/architecture.md#early-dispatch) has the steps.
+The source dispatches a run while its record is being synced, and the sinks send the versions to the processors. [The architecture](../docs/internals/architecture.md#early-dispatch) has the steps.
 
 | Question | Chosen | Rejected |
 | --- | --- | --- |
@@ -89,7 +89,7 @@ It now counts them packed, which makes it 1.6 times as long in that layout. That
 | A pair that hears no reports of the training pair gets the labelled rows | With that partition, each run was hedged, the output fell to 60% and results were 330 ms late (`TrainingPairTest`) | Within that test's 200 ms |
 | A source passes over a pair that is behind | On separate machines, the worst spike came while both sinks of one pair had steal | Not measured |
 | A holder looks for the end of a window only when the next run is its own | That search was 12% of a sink's role thread with 16 sources at 10 million events/s, where sinks hold almost no runs | Not measured |
-| [A throttled source dispatches after the commit](bug-early-dispatch-under-overload.md) | | |
+| [A throttled source dispatches after the commit](bugs/latency/early-dispatch-under-overload.md) | | |
 
 **Wrong guesses.** That a copy's outcome shows the pieces' arrival well enough for flow control: on saturated links it does not, as the last row found. That the longer runs of an update chain that is behind cause the tail of `handoff` under stalls:
 without them the simulation gave 29 / 140 instead of 29 / 124, and without early dispatch 33 / 116.

@@ -11,7 +11,7 @@
 
 The reserve is now what the producer occupies, which only a release reduces. Every source derives that
 from the commits of all sources, because a refused client moves to another source after 400 ms. The shares
-are [in the metadata](bug-flood-accepted-after-source-restart.md), so a source that has restarted knows them too.
+are [in the metadata](bugs/latency/flood-accepted-after-source-restart.md), so a source that has restarted knows them too.
 
 ## Latency
 

@@ -127,7 +127,7 @@ Every run is reported. Beforehand, the checker detected three planted errors: a 
 
 | Promise | Check | Outcome |
 | --- | --- | --- |
-| P1 Saved; a node repairs an empty or old disk by itself | Every acknowledged event has a result. With input retained, each source lost its disk as soon as the other [reported its repair](../docs/operations.md#lost-or-damaged-disk); likewise the sinks with results retained | Held |
+| P1 Saved; a node repairs an empty or old disk by itself | Every acknowledged event has a result. With input retained, each source lost its disk as soon as the other [reported its repair](../docs/reference/operations.md#lost-or-damaged-disk); likewise the sinks with results retained | Held |
 | P2 Exactly once | Offsets and each producer's sequence are consecutive, also when a subscriber reopens. Streams, ids and labels are those sent | Held |
 | P2 Same bytes from either sink; a released offset is an error | A hash of every field of every micro-batch, compared between the subscriptions. 32 million retained results were read again from a single sink, also after its disk was erased | Held |
 | Opening a producer id fences the earlier instance | Two processes took one id from each other four times. Each exception's sequence equals the next instance's start and the change in the results | Held |

@@ -30,7 +30,7 @@ it now stores the hash of the record before its offset. If Kafka has deleted or 
 
 ## A silent broker
 
-Kafka replaces a silent leader after 9 s, and each pending request then waits for its timeout of 10 s, several of them in series. [The measurement](bug-unresponsive-broker-delays-export.md) gave 23 to 33 s.
+Kafka replaces a silent leader after 9 s, and each pending request then waits for its timeout of 10 s, several of them in series. [The measurement](bugs/kafka/unresponsive-broker-delays-export.md) gave 23 to 33 s.
 A shorter timeout would fail transactions on slow links, so the manual states these figures, and the test no longer expects 29 s.
 
 ## Canonical names

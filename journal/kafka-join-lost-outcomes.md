@@ -2,7 +2,7 @@
 
 ## Lost markers
 
-Kafka 4.4.0 omits the marker of a transaction that ends while a partition has no leader (KAFKA-20734). The join [repairs that](bug-join-lost-marker.md) with an empty
+Kafka 4.4.0 omits the marker of a transaction that ends while a partition has no leader (KAFKA-20734). The join [repairs that](bugs/kafka/join-lost-marker.md) with an empty
 transaction of the same id and outcome. It must initialize the id first, which erases the outcome at the coordinator. Two cases then silently counted a commit as an abort.
 
 | Case | Now |
@@ -20,11 +20,11 @@ Kafka replaces a producer id whose epoch is exhausted. A marker that is lost in 
 ## Read permission
 
 Without Read on a topic, Kafka does not show whose transactions are open. `LeaderChangeDetector` polled every broker twice per transaction to
-[avoid waiting for all of them](bug-join-without-read-stalls-in-rebalance.md), and a starting producer still had to wait. The join now refuses to start without Read, and both paths are deleted.
+[avoid waiting for all of them](bugs/kafka/join-without-read-stalls-in-rebalance.md), and a starting producer still had to wait. The join now refuses to start without Read, and both paths are deleted.
 
 ## A restored Kafka
 
-A restored changelog reuses offsets, so Kafka Streams applies another history's records to a local store. The [sentinel](bug-join-keeps-state-of-restored-kafka.md) detects that
+A restored changelog reuses offsets, so Kafka Streams applies another history's records to a local store. The [sentinel](bugs/kafka/join-keeps-state-of-restored-kafka.md) detects that
 unless the store is within one tick of 250 ms of the backup or of the changelog's end.
 
 | Option | Why it is no fix |

@@ -3,7 +3,7 @@
 ## Problem
 
 Release 0.4.0 allowed an id to be reused, and guessed from timestamps and partitions which label and which result belonged to which event.
-Seven pairs of histories had the same records and different correct outputs ([list](bug-join-indistinguishable-inputs.md)), so no rule could be right.
+Seven pairs of histories had the same records and different correct outputs ([list](bugs/kafka/join-indistinguishable-inputs.md)), so no rule could be right.
 The guesses also had to see all earlier records first. So nothing was written during a backlog, and one id could hold 200,000 entries in pages.
 
 ## Rule

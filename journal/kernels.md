@@ -13,7 +13,7 @@ event may stall a node for 50 ms.
 throughout (load average 10 to 130 on 32 cores). Means varied by 2 to 3 times between runs and ranked
 the variants at random: after one run the fused encoder below looked 1.6 times slower, and after the
 next it was level. The fastest of 150 samples of 4 ms mostly repeated within 15%, so figures are that
-minimum, in ns per row, unless stated. The current table is in [docs/model.md](../docs/model.md).
+minimum, in ns per row, unless stated. The current table is in [docs/reference/model.md](../docs/reference/model.md).
 
 ## Changes, each by itself
 

@@ -17,7 +17,7 @@ The alternatives were rejected by reasoning; none was built.
 | Reference of a shift | The values that have left the window, decaying over 6 hours | An average over time forgets a bulk load within seconds. A rule in Prometheus alone cannot warn on the dashboard |
 | Reference of a drift | The job's offset and scale, which survive restarts | A learned reference follows a slow drift and hides it |
 
-A feature without offset and scale [has a learned reference](bug-false-drift.md). A restarted sink loses the
+A feature without offset and scale [has a learned reference](bugs/model/false-drift.md). A restarted sink loses the
 reference of its shifts.
 
 ## Figures

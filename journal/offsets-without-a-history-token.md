@@ -1,6 +1,6 @@
 # An offset without a history token is verified against the lineage
 
-**Problem.** After a restore to offset 100, a subscriber that opened at its stored offset 200 without a token [skipped 100 new results](bug-restore-skips-results-silently.md), and its commit released them.
+**Problem.** After a restore to offset 100, a subscriber that opened at its stored offset 200 without a token [skipped 100 new results](bugs/storage-and-consensus/restore-skips-results-silently.md), and its commit released them.
 The cluster cannot know that it was restored: a restore removes every trace of the discarded history, and each controller that first leads starts a segment of the lineage, after a restart too.
 
 **What the cluster does know.** Two histories can diverge only at the first offset S of a segment. A subscriber that opens at N skips the results from the subscription's position up to N. Let C be the subscription's last commit.

@@ -6,7 +6,7 @@ an older checkpoint beside newer producer sequences loses events without a trace
 ## The design
 
 A backup is the metadata after one entry of the log, the model after exactly the micro-batches of that metadata, and the results that were unconsumed there.
-Every event in it is scored, so it needs no payload. docs/architecture.md names the classes.
+Every event in it is scored, so it needs no payload. docs/internals/architecture.md names the classes.
 
 | Question | Chosen | Rejected, and why |
 | --- | --- | --- |

@@ -49,14 +49,14 @@ The checker detected nine planted errors: a dropped and a repeated micro-batch, 
 | Fencing | A reopened id has at least the acknowledged count, and exactly its committed events have results | Held |
 | P3 Order | Each of 3.3 million requests, and each change, follows everything that was acknowledged before it was sent | Held |
 | P4, P6 | The sequential model gives every version, and every probability within 1e-9 | Held; worst error 4.3e-14 |
-| [Job updates](../docs/job-updates.md) | Each applies once, at its reported offset, with the documented conversion. Running producers keep their columns | Held |
-| [Model history](../docs/model-history.md) | The same for rollbacks and freezes. 656 exports equal the model, and include every acknowledged event | Held |
-| [Stream filters](../docs/subscriptions.md) | The subscription gets exactly the matching offsets | Held |
+| [Job updates](../docs/reference/job-updates.md) | Each applies once, at its reported offset, with the documented conversion. Running producers keep their columns | Held |
+| [Model history](../docs/reference/model-history.md) | The same for rollbacks and freezes. 656 exports equal the model, and include every acknowledged event | Held |
+| [Stream filters](../docs/reference/subscriptions.md) | The subscription gets exactly the matching offsets | Held |
 | Commands | `replay` agrees bit for bit with the file of `consume`, and an extended-precision checker within 5.5e-15 | Held |
 | P5 No pause | The longest output gap at either unfiltered subscriber | **Not shown**; output resumed by itself beyond r |
 | P7 Backpressure | The backlog peaked at 947 of 1,024 MiB. Busy and flooding producers were refused 6,573 times, the quiet ones never, and their acknowledgements took at most 379 ms. No node exceeded 3.5 GiB resident | Held |
 | P8 Failover | The longest gap in output and in each producer's acknowledgements | Held, but see the first finding. The goal of 200 ms was often missed |
-| [Repair](../docs/operations.md#lost-or-damaged-disk) | Nodes rejoin with an empty or old disk, on a new machine, and after a full disk | Held |
+| [Repair](../docs/reference/operations.md#lost-or-damaged-disk) | Nodes rejoin with an empty or old disk, on a new machine, and after a full disk | Held |
 
 ## Worst pauses
 

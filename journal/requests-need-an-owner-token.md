@@ -1,7 +1,7 @@
 # A produce request needs its owner token
 
 **Problem.** A restore reuses producer epochs. A request without `owner_token` from a producer that ran through a restore equals a request of the instance that has opened the same epoch since,
-so its unsaved events [were acknowledged](bug-restore-reuses-producer-epoch.md). Only clients before 0.4.0 and gRPC programs send no token. Those clients have two more faults that the cluster cannot see in a request:
+so its unsaved events [were acknowledged](bugs/storage-and-consensus/restore-reuses-producer-epoch.md). Only clients before 0.4.0 and gRPC programs send no token. Those clients have two more faults that the cluster cannot see in a request:
 `kafka import --allow-absent-features` of 0.3.0 sends every category as missing, and `produce` of 0.2.0 can repeat a file that a later release has sent.
 
 | Option | Outcome |

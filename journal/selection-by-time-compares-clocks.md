@@ -1,6 +1,6 @@
 # A selection by time compares the clocks
 
-**Problem.** The sinks' wall clocks date the model versions. If one has been slow for all kept versions, their times are in order, and `--at` [selected a later version](bug-slow-clock-selects-later-version.md) without an error.
+**Problem.** The sinks' wall clocks date the model versions. If one has been slow for all kept versions, their times are in order, and `--at` [selected a later version](bugs/model/slow-clock-selects-later-version.md) without an error.
 
 | Option | Outcome |
 | --- | --- |

@@ -1,7 +1,7 @@
 # Skipping lost input
 
 **Problem.** After the loss of both copies of 8 records, 450,000 later events could never be scored, and the only remedy was a new cluster.
-[Naming the loss](bug-lost-input-is-not-named.md) stops the growth, but not the wait.
+[Naming the loss](bugs/monitoring/lost-input-is-not-named.md) stops the growth, but not the wait.
 
 Omitting the lost micro-batches is easy. But their update may already be in a model, and the sinks run up to 500 ms ahead of the checkpoint, and ahead of each other.
 Scoring the later events again without that update would give one offset two results.

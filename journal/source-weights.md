@@ -67,7 +67,7 @@ While requests wait in a source's queue, only its stalls lower its weight. A flo
 ## Credit
 
 Each source took an equal part of the unused credit, so the source with the most load was throttled first. Its part is now its fraction of the recent events.
-The earlier part remains the minimum, because a purely proportional one let an overloaded source throttle the others ([bug-overload-with-many-sources.md](bug-overload-with-many-sources.md)).
+The earlier part remains the minimum, because a purely proportional one let an overloaded source throttle the others ([bug-overload-with-many-sources.md](bugs/latency/overload-with-many-sources.md)).
 
 That minimum now counts the source's waiting calls. `FloodTest.burstsOfAQuietProducerDoNotWaitAtTheSource` had passed only because its seeds put at most two of four floods on the quiet producer's source.
 With three there, half of the credit was divided by four, which was less than the quiet producer's rate, and it waited for up to 900 ms. The wrong guess was that the new heartbeats caused this: they only changed the random placement.
@@ -76,7 +76,7 @@ within 30 ms. In the eighth, the output dipped to 500 events/s, of which a fifth
 
 `anOverloadUsesTheCapacityWithoutSpareCpu` turned out to pass by chance: three seeds gave 9,800 to 12,000 events/s without weights and with equal parts, against its limit of 10,000.
 `CreditWindow` averaged the rate over the sink's active time, but took the length of that mean from a latency in wall time, which was six times longer. With both in active time, four seeds deliver 13,700 to 23,500 events/s in
-the third and fourth second instead of 2,500 to 4,800, and a trace of one scored 35,000 a second afterwards. In three of the seeds the simulated subscriber then falls behind, as it does with [narrow stripes](bug-overload-without-spare-cpu.md).
+the third and fourth second instead of 2,500 to 4,800, and a trace of one scored 35,000 a second afterwards. In three of the seeds the simulated subscriber then falls behind, as it does with [narrow stripes](bugs/latency/overload-without-spare-cpu.md).
 
 ## Open
 

@@ -40,7 +40,7 @@ filter, without one, through a paused sink, and a delayed creation. It changed t
 | **Else read the current state, then drop the call if it was cancelled** | Covers a paused sink: the clients cancel the other attempts. Costs one more commit |
 
 A connection does not adopt a token from a commit, or a client that only commits on it would be refused forever.
-What remained for 0.3.0's subscribers, and is [now refused](bug-commit-without-token.md), is a commit on a connection that has not opened the subscription: one that was established
+What remained for 0.3.0's subscribers, and is [now refused](bugs/clients/commit-without-token.md), is a commit on a connection that has not opened the subscription: one that was established
 later, or the one to the other sink. With the subscriber's sink paused during the deletion, 0.3.0's Python client moved the
 new subscription through the other sink in 2 of 2 runs, and the new client in none.
 

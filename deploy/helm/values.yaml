@@ -1,4 +1,4 @@
-# The defaults are the reference topology of docs/production.md. Set the four empty values.
+# The defaults are the reference topology of docs/reference/production.md. Set the four empty values.
 
 # The image that deploy/Containerfile builds, with its tag.
 image: ""
@@ -16,7 +16,7 @@ mode: run
 imagePullSecrets: []
 clusterDomain: cluster.local
 
-# These three are copied to cluster.yaml; see docs/configuration.md.
+# These three are copied to cluster.yaml; see docs/reference/configuration.md.
 code: {data_pieces: 8, parity_pieces: 2}
 subscriptions: [default]
 settings: {backlog.max_bytes: 32GiB}

@@ -1,4 +1,4 @@
-"""Sequential SGD, written from docs/model.md and docs/hashed-columns.md."""
+"""Sequential SGD, written from docs/reference/model.md and docs/reference/hashed-columns.md."""
 
 import zlib
 from functools import cache

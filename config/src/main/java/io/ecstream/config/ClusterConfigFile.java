@@ -14,7 +14,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads and writes {@code cluster.yaml}, which docs/configuration.md describes. */
+/** Reads and writes {@code cluster.yaml}, which docs/reference/configuration.md describes. */
 public final class ClusterConfigFile {
   public static final List<String> DEFAULT_SUBSCRIPTIONS = List.of("default");
 

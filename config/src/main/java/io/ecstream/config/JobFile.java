@@ -19,7 +19,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Reads and formats job files, which docs/configuration.md describes. */
+/** Reads and formats job files, which docs/reference/configuration.md describes. */
 public final class JobFile {
   private JobFile() {}
 

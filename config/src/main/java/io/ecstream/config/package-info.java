@@ -1,2 +1,5 @@
-/** Reads, validates and writes the cluster configuration and the job. See docs/configuration.md. */
+/**
+ * Reads, validates and writes the cluster configuration and the job. See
+ * docs/reference/configuration.md.
+ */
 package io.ecstream.config;

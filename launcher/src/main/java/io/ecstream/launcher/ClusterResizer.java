@@ -186,7 +186,7 @@ public final class ClusterResizer {
     for (NodeConfig node : config.nodes()) {
       if (!node.isOnLoopback()) {
         throw new ConfigException(
-            "node %s belongs to host %s; on several hosts, edit the processors in %s as docs/resizing.md describes"
+            "node %s belongs to host %s; on several hosts, edit the processors in %s as docs/reference/resizing.md describes"
                 .formatted(node.id(), node.getHost(), directory.getConfigFile()));
       }
     }

@@ -1,5 +1,5 @@
 /**
- * The lossless column encoding that docs/packing.md specifies.
+ * The lossless column encoding that docs/internals/packing.md specifies.
  *
  * <p>Buffer arguments are read from position to limit as little-endian, and are not modified.
  * Packed input is untrusted: a decoder throws {@link java.lang.IllegalArgumentException} for

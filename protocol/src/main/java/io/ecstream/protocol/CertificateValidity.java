@@ -53,7 +53,7 @@ public final class CertificateValidity {
 
   private static String formatError(String problem, Instant now) {
     return ("%s, and this machine's clock reads %s; correct the clock, or renew the certificate"
-            + " (docs/security.md)")
+            + " (docs/reference/security.md)")
         .formatted(problem, now.truncatedTo(ChronoUnit.SECONDS));
   }
 }

@@ -6,8 +6,8 @@ import java.nio.ByteOrder;
 
 /**
  * Assigns streams to the shards of a subscription, as Kafka's default partitioner assigns keys to
- * partitions. Stored positions depend on it, so it must not change. docs/shards.md has test
- * vectors.
+ * partitions. Stored positions depend on it, so it must not change. docs/reference/shards.md has
+ * test vectors.
  */
 public final class StreamShards {
   public static final int MAX_SHARD_COUNT = 256;

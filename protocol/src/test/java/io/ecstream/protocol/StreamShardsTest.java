@@ -8,7 +8,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 final class StreamShardsTest {
-  /** The vectors of docs/shards.md, which kafka-clients computed. */
+  /** The vectors of docs/reference/shards.md, which kafka-clients computed. */
   @ParameterizedTest
   @CsvSource({
     "'', 275646681, 0, 1",

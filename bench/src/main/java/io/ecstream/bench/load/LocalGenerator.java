@@ -102,7 +102,9 @@ public final class LocalGenerator implements LoadGenerator {
       long dueNanos = requests.getDueNanos();
       long startNanos = clock.getNanos();
       boolean sleepsLonger = schedules.size() > 1 && dueNanos > startNanos;
-      long nowNanos = clock.sleepUntil(sleepsLonger ? Math.max(dueNanos, startNanos + MIN_SHARED_SLEEP_NANOS) : dueNanos);
+      long nowNanos =
+          clock.sleepUntil(
+              sleepsLonger ? Math.max(dueNanos, startNanos + MIN_SHARED_SLEEP_NANOS) : dueNanos);
       int eventCount = requests.takeRequest(nowNanos);
       long firstId = EventIds.createEventId(producer, sequence % idPeriod);
       Request request =

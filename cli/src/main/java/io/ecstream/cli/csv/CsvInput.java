@@ -13,7 +13,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** An open CSV whose header has been read. docs/files.md lists the accepted forms. */
+/** An open CSV whose header has been read. docs/reference/files.md lists the accepted forms. */
 public final class CsvInput implements Closeable {
   private final CsvOptions options;
   private final TextInput text;

@@ -1,2 +1,2 @@
-/** Reads event CSV files, and reads and writes result CSV files. See docs/files.md. */
+/** Reads event CSV files, and reads and writes result CSV files. See docs/reference/files.md. */
 package io.ecstream.cli.csv;

@@ -30,7 +30,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Formats and reads the JSON form of a model, which docs/files.md describes. */
+/** Formats and reads the JSON form of a model, which docs/reference/files.md describes. */
 public final class ModelFile {
   private static final List<String> MODEL_KEYS =
       List.of(

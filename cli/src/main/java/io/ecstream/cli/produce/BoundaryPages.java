@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The first and last event of each input that has ids, by its producer id. They are stored in the
  * cluster, so they cover the inputs that the local index lacks. The entries are in a list of pages,
- * which are the cursors of producer ids without events; docs/formats.md has their format.
+ * which are the cursors of producer ids without events; docs/internals/formats.md has their format.
  */
 final class BoundaryPages {
   /**

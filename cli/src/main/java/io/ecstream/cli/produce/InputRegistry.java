@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Maps the path and the first event of an input to the producer ids that have sent them. The
- * entries are the cursors of producer ids without events; docs/formats.md has their formats.
+ * entries are the cursors of producer ids without events; docs/internals/formats.md has their
+ * formats.
  *
  * <p>The first event determines the id. If it was corrected, it has an alias for that id. The key
  * of an alias is the event's stream and id, which several inputs can share, so its value is an

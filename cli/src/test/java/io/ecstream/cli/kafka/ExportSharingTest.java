@@ -363,7 +363,10 @@ class ExportSharingTest extends KafkaFixture {
         "ecstream-export:" + outputTopic + ":" + outputTopic + idSuffix);
   }
 
-  /** Returns the end of a position's key for a limit of two writers, as docs/formats.md has it. */
+  /**
+   * Returns the end of a position's key for a limit of two writers, as docs/internals/formats.md
+   * has it.
+   */
   private static String formatKeySuffix(int shardMask) {
     return "\0\1\2" + (char) shardMask;
   }

@@ -47,7 +47,10 @@ final class Browser implements AutoCloseable {
             options);
   }
 
-  /** Imports the cluster's authority and client certificate, as docs/security.md describes. */
+  /**
+   * Imports the cluster's authority and client certificate, as docs/reference/security.md
+   * describes.
+   */
   static Browser openWithCertificate(Path profileDirectory, Path tlsDirectory)
       throws IOException, InterruptedException {
     String database = "sql:" + Files.createDirectories(profileDirectory.resolve(".pki/nssdb"));

@@ -1,5 +1,5 @@
 /**
  * The Java client: {@code Producer}, {@code Subscriber} and {@code AdminClient}. See
- * docs/clients.md.
+ * docs/reference/clients.md.
  */
 package io.ecstream.client;

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 
 /**
  * The producer ids and subscriptions that a certificate of the kind {@code limited} may use. Each
- * entry is a URI among its subject alternative names; see docs/security.md.
+ * entry is a URI among its subject alternative names; see docs/reference/security.md.
  */
 public record ClientScope(
     Set<String> producerIds, Set<String> producerPrefixes, Set<String> subscriptions) {

@@ -17,7 +17,7 @@ public record Identity(Kind kind, String name) {
   public static final Identity CLIENT = new Identity(Kind.CLIENT, "client");
   public static final Identity ADMIN = new Identity(Kind.ADMIN, "admin");
 
-  /** What a certificate permits; see docs/security.md. */
+  /** What a certificate permits; see docs/reference/security.md. */
   public enum Kind {
     NODE,
     CLIENT,

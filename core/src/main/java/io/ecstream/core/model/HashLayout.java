@@ -8,7 +8,7 @@ import java.util.zip.CRC32;
 
 /**
  * Maps the values of a job's hashed columns to indexes of its {@link HashedWeights}, as
- * docs/hashed-columns.md specifies. Immutable.
+ * docs/reference/hashed-columns.md specifies. Immutable.
  *
  * <p>A <em>term</em> is a hashed column or a cross, and gives each row at most one index. Without
  * {@code keep_latest}, all terms share the table. Otherwise its second half consists of

@@ -7,9 +7,9 @@ import java.util.Locale;
 import java.util.UUID;
 
 /**
- * The canonical encoding of a job, which docs/formats.md specifies. Clusters store its digest, so a
- * change of the encoding locks them out of their data: append a new key last, and only if its value
- * is not the default.
+ * The canonical encoding of a job, which docs/internals/formats.md specifies. Clusters store its
+ * digest, so a change of the encoding locks them out of their data: append a new key last, and only
+ * if its value is not the default.
  */
 final class JobFingerprint {
   private final StringBuilder encoding = new StringBuilder();

@@ -1,8 +1,9 @@
 package io.ecstream.core.model;
 
 /**
- * Converts one model to another job, as docs/job-updates.md specifies. The model is unknown when a
- * job update commits, so the conversion cannot fail: a value that would overflow saturates.
+ * Converts one model to another job, as docs/reference/job-updates.md specifies. The model is
+ * unknown when a job update commits, so the conversion cannot fail: a value that would overflow
+ * saturates.
  */
 final class ModelConverter {
   /** Keeps FTRL's z finite for every accepted coefficient and learning rate. */

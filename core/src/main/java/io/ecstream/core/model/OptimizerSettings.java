@@ -2,7 +2,7 @@ package io.ecstream.core.model;
 
 /**
  * The {@code optimizer} section of a job. Within the accepted ranges, no sequence of updates
- * overflows a coefficient or the optimizer state; docs/model.md has the bounds.
+ * overflows a coefficient or the optimizer state; docs/reference/model.md has the bounds.
  */
 public record OptimizerSettings(
     Type type, double learningRate, double l1, double l2, double gradientClip) {

@@ -5,7 +5,7 @@ import java.nio.ByteBuffer;
 /**
  * Names the content of a {@link WeightTable}. Equal tables have equal references on every node.
  *
- * @param id a digest of the size and the entries, which docs/formats.md specifies
+ * @param id a digest of the size and the entries, which docs/internals/formats.md specifies
  * @param size the number of weights
  * @param usedCount the number of entries that are not zero
  */

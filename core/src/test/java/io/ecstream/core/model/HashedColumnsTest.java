@@ -29,7 +29,7 @@ class HashedColumnsTest {
   private final SplittableRandom random = new SplittableRandom(1);
   private final ReferenceRun run = new ReferenceRun(JOB);
 
-  /** The indexes are the test vectors of docs/hashed-columns.md. */
+  /** The indexes are the test vectors of docs/reference/hashed-columns.md. */
   @Test
   void updatesTheDocumentedIndexesByTheDocumentedSteps() {
     run.updateJob(

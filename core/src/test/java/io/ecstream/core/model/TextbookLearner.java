@@ -1,6 +1,9 @@
 package io.ecstream.core.model;
 
-/** The formulas of docs/model.md in plain float64 arithmetic, sharing no code with the learner. */
+/**
+ * The formulas of docs/reference/model.md in plain float64 arithmetic, sharing no code with the
+ * learner.
+ */
 final class TextbookLearner {
   final double[] coefficients;
 

@@ -12,7 +12,8 @@ import java.util.Objects;
 
 /**
  * The records that hold the {@link LegacyEntry} list of one id, for one operation. The id's own
- * record has the newest page, and lists the earlier pages. docs/formats.md has the layout.
+ * record has the newest page, and lists the earlier pages. docs/internals/formats.md has the
+ * layout.
  */
 final class LegacyPages {
   /** Keeps a page, with stream names of up to 1,024 bytes, within Kafka's 1 MB per record. */

@@ -8,7 +8,7 @@ import java.util.Objects;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 
-/** The parts that the join's stored records share. docs/formats.md has the layouts. */
+/** The parts that the join's stored records share. docs/internals/formats.md has the layouts. */
 final class RecordCodec {
   /** The first byte of each record. Formats 1 to 4 are those of {@link LegacyPages}. */
   static final byte FORMAT = 5;

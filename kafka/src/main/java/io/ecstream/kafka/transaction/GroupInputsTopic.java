@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The compacted topic that stores a group's {@link GroupInputs} and {@link TransactionOutcomes}.
- * docs/formats.md has its layout.
+ * docs/internals/formats.md has its layout.
  */
 public final class GroupInputsTopic {
   private static final byte FORMAT = 1;

@@ -25,9 +25,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads the Apache Ratis files of releases 0.2.0 and 0.3.0 (docs/formats.md). Ratis counts entries
- * from 0, so every index increases by 1. Damage yields a prefix of the log, which admission
- * handles.
+ * Reads the Apache Ratis files of releases 0.2.0 and 0.3.0 (docs/internals/formats.md). Ratis
+ * counts entries from 0, so every index increases by 1. Damage yields a prefix of the log, which
+ * admission handles.
  */
 final class RatisLogReader {
   private static final Logger LOGGER = LoggerFactory.getLogger(RatisLogReader.class);

@@ -3,7 +3,7 @@ package io.ecstream.server.results;
 /**
  * The size at which a Subscribe call's response ends. It starts small and grows with each response,
  * because a client's timeout follows the transfer times of whole responses
- * (journal/bug-subscriber-first-response-too-large.md).
+ * (journal/bugs/clients/subscriber-first-response-too-large.md).
  */
 final class ResponseSizeLimit {
   /** Takes 1 s at 256 kbit/s, which is half of a client's first timeout. */

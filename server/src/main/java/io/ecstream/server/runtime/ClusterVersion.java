@@ -2,7 +2,8 @@ package io.ecstream.server.runtime;
 
 /**
  * The versions that a cluster can commit. The committed one, not the build, selects the rules of
- * the log, the messages and the stored formats; docs/formats.md has the rules for a change.
+ * the log, the messages and the stored formats; docs/internals/formats.md has the rules for a
+ * change.
  */
 public final class ClusterVersion {
   /** Release 0.5.0. */

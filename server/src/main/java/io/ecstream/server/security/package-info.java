@@ -1,2 +1,2 @@
-/** Certificates, TLS contexts and authorization. See docs/security.md. */
+/** Certificates, TLS contexts and authorization. See docs/reference/security.md. */
 package io.ecstream.server.security;

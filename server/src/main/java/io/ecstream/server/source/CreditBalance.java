@@ -9,7 +9,7 @@ import static io.ecstream.server.runtime.Timeouts.SCORING_OUTAGE_TIMEOUT_NANOS;
  * part of the unused credit ({@link CompetingSources}), gradually. A source's copies compete with
  * its pieces for its link, so unsynced events count against that part, but only beyond their recent
  * mean: slow disks and slow commits must not lower the rate
- * (journal/bug-overload-with-many-sources.md).
+ * (journal/bugs/latency/overload-with-many-sources.md).
  */
 final class CreditBalance {
   /** The refill period per source, which is three of a source's run intervals. */

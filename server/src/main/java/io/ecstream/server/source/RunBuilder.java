@@ -113,7 +113,8 @@ final class RunBuilder {
   /**
    * Each run costs every node CPU time, whatever its size. So a source whose polls are late, for
    * lack of CPU, sends a flood in fewer and larger runs. Any other source does not, because such
-   * bursts lower the output of a saturated link (journal/bug-overload-without-spare-cpu.md).
+   * bursts lower the output of a saturated link
+   * (journal/bugs/latency/overload-without-spare-cpu.md).
    */
   private boolean isRunDeferred(long nowNanos) {
     long intervalNanos = pacer.getFloodIntervalNanos() + DEFERRAL_PER_POLL_DELAY * pollDelayNanos;

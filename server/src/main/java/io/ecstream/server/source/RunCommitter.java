@@ -95,7 +95,7 @@ final class RunCommitter {
   /**
    * While {@code isThrottled}, the run is dispatched only after its commit. A flood's pieces would
    * otherwise queue before the commit, where the credit does not limit them, and delay the
-   * acknowledgements until producers hedge (journal/bug-early-dispatch-under-overload.md).
+   * acknowledgements until producers hedge (journal/bugs/latency/early-dispatch-under-overload.md).
    */
   void commitRun(PackedRun packed, boolean isThrottled, Consumer<RunOutcome> completion) {
     List<PendingRequest> requests = packed.requests();

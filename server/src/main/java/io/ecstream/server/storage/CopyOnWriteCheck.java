@@ -43,7 +43,7 @@ public final class CopyOnWriteCheck {
               problem ->
                   LOGGER.warn(
                       "{} may have no reserved space, because {}. If this disk fills up, the node cannot"
-                          + " write until you free space (docs/operations.md#full-disk)",
+                          + " write until you free space (docs/reference/operations.md#full-disk)",
                       directory,
                       problem));
     } catch (IOException e) {

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The bytes of a segment file; see docs/formats.md. Integers are little-endian.
+ * The bytes of a segment file; see docs/internals/formats.md. Integers are little-endian.
  *
  * <pre>
  * segment header, at positions 0 and 2048    record, at a multiple of 8 from position 4096

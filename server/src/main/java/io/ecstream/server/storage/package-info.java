@@ -1,5 +1,5 @@
 /**
  * {@code RecordLog}, the durable store of payload and results, in recycled segment files. See
- * docs/formats.md.
+ * docs/internals/formats.md.
  */
 package io.ecstream.server.storage;

@@ -11,7 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
- * Logistic regression with SGD as docs/model.md states it, in plain float64. It shares no
+ * Logistic regression with SGD as docs/reference/model.md states it, in plain float64. It shares no
  * arithmetic with the product, so it also detects a defect of the learner or its kernels. Rounding
  * differences stay within {@link #RELATIVE_TOLERANCE} only while the learning rate is stable.
  */
