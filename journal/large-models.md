@@ -33,6 +33,9 @@ Up to 1,024 versions are in flight, and workers score with them in any order. Th
 
 One array for both would move by the whole window for every run. Links point only forward, so old versions are ordinary garbage. The price is that a version which is kept retains all later changes: `replay` detaches its rollback targets, and an array that nothing reads is dragged along.
 
+A sink caches 32 MiB of earlier versions. It first charged the arrays only to a loaded table, so each rollback to a cached version, and each reset, retained two further arrays for a charge of a few hundred bytes.
+With few labels, ten of them would have filled the heap that a job requires. The last cached version of each pair of arrays now carries their charge (`TableCacheTest`).
+
 `TableBenchmark` gives one thread's CPU time for 5 columns and 10 crosses with every event labelled. The machine was overloaded by other work, and repeats of one setting differed by up to a factor of 2.
 
 | `hash_bits` | Scoring, ns per event | Training, ns per event | Changes, bytes per event | Snapshot |

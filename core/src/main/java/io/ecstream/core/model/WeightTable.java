@@ -69,10 +69,15 @@ public final class WeightTable {
     return reference;
   }
 
-  /** Returns about the memory that this version adds to that of the preceding one. */
+  /** Returns about the memory of this version, without the arrays that it shares. */
   public long estimateAddedBytes() {
     return VersionList.VERSION_OVERHEAD_BYTES
-        + (update == null ? 2L * Long.BYTES * reference.size() : update.changes().getByteCount());
+        + (update == null ? 0L : update.changes().getByteCount());
+  }
+
+  /** Returns the most memory that the arrays take, which any version that shares them retains. */
+  public long boundArrayBytes() {
+    return 2L * Long.BYTES * reference.size();
   }
 
   /** Returns a copy that retains nothing else. Its first update copies it again. */
@@ -127,7 +132,7 @@ public final class WeightTable {
 
   /** Returns whether a read of {@code other} uses the same arrays, and so the same locks. */
   @SuppressWarnings("ReferenceEquality")
-  boolean sharesArraysWith(WeightTable other) {
+  public boolean sharesArraysWith(WeightTable other) {
     return versions == other.versions;
   }
 

@@ -13,14 +13,18 @@ import org.jspecify.annotations.Nullable;
 final class TableCache {
   private static final long MAX_EARLIER_BYTES = 32 << 20;
 
+  /** {@code byteCount} is about the memory that the eviction of {@code table} frees. */
+  private record Entry(WeightTable table, long byteCount) {}
+
   /** Oldest first. */
-  private final SequencedMap<Long, WeightTable> tablesById = new LinkedHashMap<>();
+  private final SequencedMap<Long, Entry> entriesById = new LinkedHashMap<>();
 
   private long byteCount;
   private @Nullable WeightTable latest;
 
   @Nullable WeightTable findTable(long id) {
-    return tablesById.get(id);
+    Entry entry = entriesById.get(id);
+    return entry == null ? null : entry.table();
   }
 
   /** Returns the version that the update chain has reached. */
@@ -38,20 +42,35 @@ final class TableCache {
 
   /** Keeps {@code table} at least until the next {@link #evictTables}. */
   void addTable(WeightTable table) {
-    WeightTable replaced = tablesById.putLast(table.getReference().id(), table);
-    byteCount +=
-        table.estimateAddedBytes() - (replaced == null ? 0 : replaced.estimateAddedBytes());
+    removeEntry(table);
+    WeightTable previous =
+        entriesById.isEmpty() ? table : entriesById.lastEntry().getValue().table();
+    if (!previous.sharesArraysWith(table)) {
+      // After a rollback, a reset or a load, the earlier arrays stay until this version is evicted.
+      removeEntry(previous);
+      appendEntry(previous, previous.estimateAddedBytes() + previous.boundArrayBytes());
+    }
+    appendEntry(table, table.estimateAddedBytes());
   }
 
   /** {@code checkpointTable} is that of the sink's checkpoint, if it has one. */
   void evictTables(@Nullable TableReference checkpointTable) {
-    while (byteCount > MAX_EARLIER_BYTES && tablesById.size() > 1) {
-      WeightTable oldest = tablesById.firstEntry().getValue();
+    while (byteCount > MAX_EARLIER_BYTES && entriesById.size() > 1) {
+      WeightTable oldest = entriesById.firstEntry().getValue().table();
       if (oldest.getReference().equals(checkpointTable)) {
         return;
       }
-      tablesById.pollFirstEntry();
-      byteCount -= oldest.estimateAddedBytes();
+      removeEntry(oldest);
     }
+  }
+
+  private void appendEntry(WeightTable table, long chargedBytes) {
+    entriesById.putLast(table.getReference().id(), new Entry(table, chargedBytes));
+    byteCount += chargedBytes;
+  }
+
+  private void removeEntry(WeightTable table) {
+    Entry removed = entriesById.remove(table.getReference().id());
+    byteCount -= removed == null ? 0 : removed.byteCount();
   }
 }

@@ -1,0 +1,78 @@
+package io.ecstream.server.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ecstream.core.model.Feature;
+import io.ecstream.core.model.HashSettings;
+import io.ecstream.core.model.Job;
+import io.ecstream.core.model.Learner;
+import io.ecstream.core.model.Model;
+import io.ecstream.core.model.WeightTable;
+import io.ecstream.core.numeric.LittleEndian;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class TableCacheTest {
+  /** The arrays of one table take 16 MiB, which is half of the cache's limit. */
+  private static final int HASH_BITS = 20;
+
+  private final Learner learner =
+      new Learner(
+          Job.withDefaults(List.of(Feature.createHashed("customer", 0)))
+              .withHashing(new HashSettings(List.of(), HASH_BITS)));
+  private final TableCache cache = new TableCache();
+
+  @Test
+  void repeatedRollbacksDoNotRetainTheArraysOfEveryBranch() {
+    Model target = trainCustomer(learner.createInitialModel(), 1);
+    List<Model> branches = new ArrayList<>();
+    for (int customer = 2; customer < 8; customer++) {
+      advanceCheckpoint(target);
+      branches.add(trainCustomer(target, customer));
+    }
+    assertThat(branches.stream().filter(this::isCached)).hasSizeLessThanOrEqualTo(2);
+    assertThat(isCached(branches.getLast())).isTrue();
+  }
+
+  @Test
+  void repeatedResetsDoNotRetainTheArraysOfEveryTable() {
+    List<Model> models = new ArrayList<>();
+    for (int customer = 1; customer < 7; customer++) {
+      models.add(trainCustomer(learner.createInitialModel(), customer));
+    }
+    assertThat(models.stream().filter(this::isCached)).hasSizeLessThanOrEqualTo(2);
+    assertThat(isCached(models.getLast())).isTrue();
+  }
+
+  @Test
+  void keepsTheEarlierVersionsThatShareTheArraysOfTheLatest() {
+    List<Model> models = new ArrayList<>(List.of(trainCustomer(learner.createInitialModel(), 1)));
+    for (int customer = 2; customer < 100; customer++) {
+      models.add(trainCustomer(models.getLast(), customer));
+    }
+    assertThat(models).allMatch(this::isCached);
+  }
+
+  private Model trainCustomer(Model model, int customer) {
+    Model next =
+        learner.updateModel(model, encodeValue(customer), encodeValue(1), ByteBuffer.allocate(0));
+    advanceCheckpoint(next);
+    return next;
+  }
+
+  private void advanceCheckpoint(Model model) {
+    WeightTable table = model.getHashedWeights().getTable();
+    cache.recordLatest(table);
+    cache.evictTables(table.getReference());
+  }
+
+  private boolean isCached(Model model) {
+    return cache.findTable(model.getHashedWeights().getReference().id()) != null;
+  }
+
+  private static ByteBuffer encodeValue(double value) {
+    return LittleEndian.allocateBytes(Double.BYTES).putDouble(0, value);
+  }
+}
