@@ -40,7 +40,9 @@ The 1.8 and 1.3 million results were each stored once and in their stream's orde
 ## What failed
 
 - **A wrong guess.** Five of 100 simulation seeds did not drain a backlog of 16 KiB in time. The guess was that shards advance one after another, since only the lowest position is advanced urgently.
-  Advancing the 32 lowest changed nothing. A trace showed that the scenario's consecutive backups held the results, with every position at the end. The scenario now takes backups only with a backlog of 2 MiB or more, and 120 seeds pass with either rule.
+  Advancing the 32 lowest changed nothing. A trace showed that the scenario's consecutive backups held the results, with every position at the end. For a while the scenario took backups only with a backlog of 2 MiB or more, which hid two delays.
+  An oversized lease [ended late](large-models.md#faults). With that fixed, 1 of 300 seeds still failed: the urgent advance selected the positions at the retained offset, and a lease keeps that below all of them.
+  So each cycle of the backlog took 500 ms instead of 100; output never stopped. It now selects the lowest positions, and 300 seeds pass with backups at every backlog size.
 - **Lost events stopped a shard without results,** as they stop any filter until its reader has been told. `consume` commits only the end of a row, so that it can verify its file, and so never passed them. It now commits a skip, which leaves its last commit unchanged.
   An export writes a position that has only an offset.
 - **A move to a new topic** found shards with different commits, and took that for another consumer. A first start now gives each shard its own position.

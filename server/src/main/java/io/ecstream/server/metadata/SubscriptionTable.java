@@ -166,7 +166,7 @@ public final class SubscriptionTable {
   }
 
   /** Returns the first offset that some subscription has not consumed. */
-  long findConsumedOffset() {
+  public long findConsumedOffset() {
     return activePositions.isEmpty()
         ? getEndOffset()
         : Math.min(getEndOffset(), activePositions.elementSet().first());

@@ -95,9 +95,11 @@ final class PositionAdvancer {
         && replica.getState().getBacklogBytes() > urgentBacklogBytes
         && urgentInterval.tryRestart(nowNanos)) {
       SubscriptionTable subscriptions = replica.getState().getSubscriptions();
+      // A backup's lease can keep the retained offset below every position.
+      long lowestPosition = subscriptions.findConsumedOffset();
       subscriptions
           .streamActivePositions()
-          .filter(subscription -> subscription.getPosition() == subscriptions.getRetainedOffset())
+          .filter(subscription -> subscription.getPosition() == lowestPosition)
           .forEach(
               subscription ->
                   updateSearch(subscription, sinkPair, searches.get(subscription.getKey())));

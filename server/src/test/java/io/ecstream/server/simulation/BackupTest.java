@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ecstream.protocol.v1.BackupLeaseRequest;
 import io.ecstream.protocol.v1.BackupLeaseRequest.Action;
 import io.ecstream.protocol.v1.BackupLeaseResponse;
+import io.ecstream.protocol.v1.StreamFilter;
+import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.sink.SinkRole;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -39,11 +41,7 @@ final class BackupTest {
   @Test
   void anAbandonedLeaseRetainsResultsUntilItExpires() {
     ScriptedRun run = new ScriptedRun(1, ScriptedRun.createNodes(2), 20_000_000);
-    BackupLeaseRequest request =
-        BackupLeaseRequest.newBuilder().setToken(1).setAction(Action.ACTION_OPEN).build();
-    ClientCall<BackupLeaseResponse> call =
-        new ClientCall<>(run.cluster, run.cluster.getNode("sink-0"), _ -> {}, _ -> {});
-    call.sendToServer(SinkRole.class, role -> role.getBackupRequests().updateLease(request, call));
+    openLease(run);
     run.runForMillis(500);
     run.cluster.getNode("sink-0").restart();
     run.finishInput();
@@ -53,5 +51,35 @@ final class BackupTest {
     assertThat(run.cluster.history.getState().getBacklogBytes()).isPositive();
 
     run.waitUntil("the release of all space", run.retention::isAllSpaceReleased);
+  }
+
+  @Test
+  void aFilterWithoutResultsAdvancesUrgentlyWhileALeaseRetainsEarlierResults() {
+    long maxBacklogBytes = 16 << 20;
+    Scenario scenario =
+        ScriptedRun.createScenario(ScriptedRun.createNodes(2))
+            .withLimits(maxBacklogBytes, Scenario.UNREACHED_QUEUE_BYTES);
+    ScriptedRun run = new ScriptedRun(1, scenario, 10_000_000);
+    var _ =
+        new FilteredSubscriber(run.cluster, "idle", StreamFilter.newBuilder().addNames("none"), 0);
+    openLease(run);
+    MetadataState state = run.cluster.history.getState();
+    run.waitUntil("an eighth of the backlog", () -> state.getBacklogBytes() > maxBacklogBytes / 7);
+
+    for (int step = 0; step < 6; step++) {
+      long endOffset = run.getOrder().getNextOffset();
+      run.runForMillis(100);
+      assertThat(state.getBackupLeases().listLeases()).hasSize(1);
+      assertThat(state.getSubscriptions().findSubscription("idle").orElseThrow().getPosition())
+          .isGreaterThanOrEqualTo(endOffset);
+    }
+  }
+
+  private static void openLease(ScriptedRun run) {
+    BackupLeaseRequest request =
+        BackupLeaseRequest.newBuilder().setToken(1).setAction(Action.ACTION_OPEN).build();
+    ClientCall<BackupLeaseResponse> call =
+        new ClientCall<>(run.cluster, run.cluster.getNode("sink-0"), _ -> {}, _ -> {});
+    call.sendToServer(SinkRole.class, role -> role.getBackupRequests().updateLease(request, call));
   }
 }

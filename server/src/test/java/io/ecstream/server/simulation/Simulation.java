@@ -93,9 +93,7 @@ final class Simulation {
     if (seed % 2 != 0) {
       simulation.members.startRandomChanges(/* mayStopProcessors= */ true);
     }
-    // Consecutive backups hold results, so the input would not drain through a small backlog.
-    if (simulation.cluster.config.settings().maxBacklogBytes() >= 2 << 20
-        && simulation.scenario.kind() == Kind.CHAOS) {
+    if (simulation.scenario.kind() == Kind.CHAOS) {
       new BackupAdministrator(simulation.cluster).makeCalls();
     }
     return simulation;
