@@ -1,70 +1,45 @@
 package io.ecstream.packing;
 
+import static io.ecstream.packing.IndexedColumn.WORD_COPY_BYTES;
 import static io.ecstream.packing.IndexedTextEncoder.MAX_DICTIONARY_BYTES;
 import static io.ecstream.packing.IndexedTextEncoder.MAX_ENTRY_COUNT;
 
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 
-/** Unpacks every column of one {@link IndexedTextEncoder}, in order. Not thread-safe. */
+/** Reads every column of one {@link IndexedTextEncoder}, in order. Not thread-safe. */
 public final class IndexedTextDecoder {
-  /** Shorter values are copied with this fixed length, for which the arrays have padding. */
-  private static final int WORD_COPY_BYTES = 3 * Long.BYTES;
-
   private byte[] bytes = new byte[0];
 
   /** The start of each entry in {@link #bytes}, and then the end of the last. */
   private int[] offsets = new int[1];
 
   private int entryCount;
+  private int maxEntryLength;
 
   /** Throws IllegalArgumentException if the column is malformed, or if one was left out. */
-  public TextColumn unpackColumn(ByteBuffer packed, int rowCount) {
+  public IndexedColumn readColumn(ByteBuffer packed, int rowCount) {
     PackedReader reader = new PackedReader(packed);
     int keptCount = reader.readCount("the kept entry count", MAX_ENTRY_COUNT);
     if (keptCount != 0 && keptCount != entryCount) {
       throw new IllegalArgumentException(
           "the kept entry count is %d, expected 0 or %d".formatted(keptCount, entryCount));
     }
-    entryCount = keptCount;
+    if (keptCount == 0) {
+      // Earlier columns still refer to the entries in the old arrays.
+      bytes = new byte[0];
+      offsets = new int[1];
+      entryCount = 0;
+      maxEntryLength = 0;
+    }
     PackedText text = new PackedText(reader, rowCount);
     appendEntries(text);
 
-    char[] lengths = new char[rowCount];
-    int[] starts = new int[rowCount];
-    long totalBytes = 0;
+    int[] entryIndexes = new int[rowCount];
     for (int row = 0; row < rowCount; row++) {
-      int entry = text.getEntryIndex(row, entryCount);
-      starts[row] = offsets[entry];
-      lengths[row] = (char) (offsets[entry + 1] - offsets[entry]);
-      totalBytes += lengths[row];
+      entryIndexes[row] = text.getEntryIndex(row, entryCount);
     }
-    byte[] values =
-        new byte
-            [PackedReader.requireAtMost("the unpacked size", totalBytes, 1 << 30)
-                + WORD_COPY_BYTES];
-    int offset = 0;
-    for (int row = 0; row < rowCount; row++) {
-      copyValue(starts[row], values, offset, lengths[row]);
-      offset += lengths[row];
-    }
-    ByteBuffer lengthColumn =
-        ByteBuffer.allocate(rowCount * Character.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-    lengthColumn.asCharBuffer().put(lengths);
-    return new TextColumn(lengthColumn, ByteBuffer.wrap(values, 0, offset));
-  }
-
-  /** May overwrite the bytes of {@code target} that follow the value. */
-  private void copyValue(int start, byte[] target, int offset, int length) {
-    if (length > WORD_COPY_BYTES) {
-      System.arraycopy(bytes, start, target, offset, length);
-      return;
-    }
-    for (int index = 0; index < WORD_COPY_BYTES; index += Long.BYTES) {
-      PackedWriter.LONGS.set(
-          target, offset + index, (long) PackedWriter.LONGS.get(bytes, start + index));
-    }
+    return new IndexedColumn(bytes, offsets, entryIndexes, maxEntryLength);
   }
 
   private void appendEntries(PackedText text) {
@@ -86,7 +61,9 @@ public final class IndexedTextDecoder {
     }
     for (int entry = 0; entryCount < endCount; entry++, entryCount++) {
       int offset = offsets[entryCount];
-      offsets[entryCount + 1] = offset + text.copyEntry(entry, bytes, offset);
+      int length = text.copyEntry(entry, bytes, offset);
+      offsets[entryCount + 1] = offset + length;
+      maxEntryLength = Math.max(maxEntryLength, length);
     }
   }
 }

@@ -67,6 +67,23 @@ class IndexedTextTest {
     }
   }
 
+  /** The values fill the dictionary several times. */
+  @Test
+  void aColumnUnpacksWithinItsBoundAfterLaterOnesHaveRestartedTheDictionary() {
+    Supplier<String> drawName = () -> createName(random.nextInt(3_000), 1_000);
+    List<List<String>> valueLists =
+        Stream.generate(() -> Stream.generate(drawName).limit(100).toList()).limit(150).toList();
+    List<IndexedColumn> columns =
+        valueLists.stream().map(values -> decoder.readColumn(indexValues(values), 100)).toList();
+
+    for (int index = 0; index < columns.size(); index++) {
+      TextColumn expected = createColumn(valueLists.get(index));
+      assertThat(columns.get(index).unpackColumn()).isEqualTo(expected);
+      assertThat(columns.get(index).getMaxUnpackedBytes())
+          .isGreaterThanOrEqualTo(expected.lengths().remaining() + expected.bytes().remaining());
+    }
+  }
+
   @Test
   void aSmallOrHugeColumnIsNotIndexedAndLeavesTheDictionaryUnchanged() {
     List<String> small = Stream.generate(() -> "depot").limit(100).toList();
@@ -87,13 +104,14 @@ class IndexedTextTest {
     ByteBuffer later = indexValues(List.of("second", "third"));
 
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> decoder.unpackColumn(later, 2))
+        .isThrownBy(() -> decoder.readColumn(later, 2))
         .withMessageContaining("the kept entry count is 2, expected 0");
   }
 
   private int checkRoundTrip(List<String> values) {
     ByteBuffer indexed = indexValues(values);
-    assertThat(decoder.unpackColumn(indexed, values.size())).isEqualTo(createColumn(values));
+    assertThat(decoder.readColumn(indexed, values.size()).unpackColumn())
+        .isEqualTo(createColumn(values));
     return indexed.remaining();
   }
 

@@ -3,6 +3,7 @@ package io.ecstream.client;
 import io.ecstream.client.receiving.ResultRun;
 import io.ecstream.protocol.EventView;
 import io.ecstream.protocol.v1.ResultBatch;
+import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -11,6 +12,7 @@ import java.util.stream.IntStream;
 public final class ResultColumns implements Iterable<Result> {
   private final ResultRun run;
   private final EventView events;
+  private final ByteBuffer predictions;
 
   public ResultColumns(ResultBatch message) {
     this(ResultRun.wrapMessage(message));
@@ -18,7 +20,9 @@ public final class ResultColumns implements Iterable<Result> {
 
   ResultColumns(ResultRun run) {
     this.run = run;
-    this.events = run.rows().events();
+    ResultRun.Rows rows = run.rows().get();
+    this.events = rows.events();
+    this.predictions = rows.predictions();
   }
 
   /**
@@ -83,7 +87,7 @@ public final class ResultColumns implements Iterable<Result> {
   }
 
   public double getPrediction(int row) {
-    return run.rows().predictions().getDouble(toSharedRow(row) * Double.BYTES);
+    return predictions.getDouble(toSharedRow(row) * Double.BYTES);
   }
 
   public Result getResult(int row) {

@@ -19,7 +19,7 @@ final class ResultQueue {
    * {@code skippedRange}, there are no batches, and it follows that range.
    */
   record PolledResults(
-      List<ResultColumns> batches,
+      List<ResultRun> batches,
       long nextOffset,
       HistoryToken historyToken,
       @Nullable OffsetRange skippedRange) {}
@@ -29,7 +29,7 @@ final class ResultQueue {
   /** What precedes {@code batches}: each skipped range, and the results before it. */
   private final Queue<PolledResults> earlierResults = new ArrayDeque<>();
 
-  private List<ResultColumns> batches = new ArrayList<>();
+  private List<ResultRun> batches = new ArrayList<>();
   private long byteCount;
   private long nextOffset;
   private HistoryToken historyToken = HistoryToken.getDefaultInstance();
@@ -43,7 +43,7 @@ final class ResultQueue {
   /** Adds {@code runs}, which are the subscription's remaining results below {@code endOffset}. */
   synchronized void addResults(List<ResultRun> runs, long endOffset, HistoryToken token) {
     for (ResultRun run : runs) {
-      batches.add(new ResultColumns(run));
+      batches.add(run);
       byteCount += run.heapBytes();
     }
     nextOffset = endOffset;
@@ -98,7 +98,7 @@ final class ResultQueue {
     if (!earlierResults.isEmpty()) {
       return earlierResults.remove();
     }
-    List<ResultColumns> taken = batches;
+    List<ResultRun> taken = batches;
     batches = new ArrayList<>();
     return new PolledResults(taken, nextOffset, historyToken, null);
   }

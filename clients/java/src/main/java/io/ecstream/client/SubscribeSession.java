@@ -46,6 +46,7 @@ final class SubscribeSession implements ResultReceiver.Transport, ResultReceiver
       new HashMap<>();
   private long tickCount;
   private boolean isStopped;
+  private boolean isPollScheduled;
   private boolean isWatchingSinks;
   private long firstSkippedOffset = Long.MAX_VALUE;
   private List<String> activeSinks = List.of();
@@ -229,6 +230,18 @@ final class SubscribeSession implements ResultReceiver.Transport, ResultReceiver
     setSinks(receiver.listSinks());
   }
 
+  /** A poll visits every call, so the responses that have arrived together share one. */
+  private void schedulePoll() {
+    if (!isPollScheduled) {
+      isPollScheduled = true;
+      channels.execute(
+          () -> {
+            isPollScheduled = false;
+            pollReceiver();
+          });
+    }
+  }
+
   private long getNowMillis() {
     return TimeUnit.NANOSECONDS.toMillis(channels.getClockNanos());
   }
@@ -247,7 +260,7 @@ final class SubscribeSession implements ResultReceiver.Transport, ResultReceiver
     public void onMessage(SubscribeResponse response) {
       if (call.equals(calls.get(endpoint))) {
         receiver.handleResponse(endpoint, response, getNowMillis());
-        pollReceiver();
+        schedulePoll();
       }
     }
 

@@ -3,10 +3,12 @@ package io.ecstream.client;
 import io.ecstream.protocol.v1.HistoryToken;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 
 /**
  * Reads results in offset order, without a gap or a repeat, from whichever sink has them first. One
@@ -162,7 +164,9 @@ public final class Subscriber implements AutoCloseable {
     if (results.skippedRange() != null) {
       throw new EventsSkippedException(results.skippedRange());
     }
-    return results.batches();
+    return results.batches().stream()
+        .map(ResultColumns::new)
+        .collect(Collectors.toCollection(ArrayList::new));
   }
 
   /** Returns the offset below which {@link #poll} has returned every result of the subscription. */

@@ -10,6 +10,7 @@ import io.ecstream.protocol.v1.SubscribeResponse;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Turns a response into runs of consecutive results of one micro-batch. */
 final class ResultDecoder {
@@ -45,6 +46,10 @@ final class ResultDecoder {
     }
     List<ResultRun> runs = new ArrayList<>();
     for (ResultBatch received : response.getBatchesList()) {
+      if (!received.getIndexedStreams().isEmpty() && received.getFirstOffset() >= firstOffset) {
+        runs.add(ResultRun.wrapDeferredBatch(received, streamDecoder.readBatch(received)));
+        continue;
+      }
       ResultBatch batch = streamDecoder.decodeBatch(received);
       if (batch.getFirstOffset() + Columns.countResults(batch) > firstOffset) {
         runs.add(
@@ -73,13 +78,14 @@ final class ResultDecoder {
     ResultRun.Rows rows = new ResultRun.Rows(received);
     LongBuffer batches = unpackIntegers(results.getBatches(), rowCount);
     LongBuffer modelVersions = unpackIntegers(results.getModelVersions(), rowCount);
+    Supplier<ResultRun.Rows> sharedRows = () -> rows;
     List<ResultRun> runs = new ArrayList<>(rowCount - row);
     while (row < rowCount) {
       int runRowCount = countRunRows(offsets, batches, row);
       int sharedBytes = row + runRowCount == rowCount ? rows.estimateHeapBytes() : 0;
       runs.add(
           new ResultRun(
-              rows,
+              sharedRows,
               row,
               runRowCount,
               offsets.get(row),

@@ -1,18 +1,23 @@
 package io.ecstream.client.receiving;
 
+import com.google.common.base.Suppliers;
+import com.google.common.primitives.Ints;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.EventView;
+import io.ecstream.protocol.StreamIndexDecoder.DeferredBatch;
 import io.ecstream.protocol.v1.ResultBatch;
 import java.nio.ByteBuffer;
+import java.util.function.Supplier;
 
 /**
  * Consecutive results of one micro-batch, as a range of {@code rows}. A filtered response has about
  * one run per row, so its runs share its columns.
  *
+ * @param rows may unpack them, so that the polling thread does that and not the I/O thread
  * @param heapBytes an estimate. The last run of shared columns includes them
  */
 public record ResultRun(
-    Rows rows,
+    Supplier<Rows> rows,
     int firstRow,
     int rowCount,
     long firstOffset,
@@ -42,7 +47,7 @@ public record ResultRun(
   public static ResultRun wrapMessage(ResultBatch message) {
     Rows rows = new Rows(message);
     return new ResultRun(
-        rows,
+        () -> rows,
         0,
         Columns.countEvents(message.getEvents()),
         message.getFirstOffset(),
@@ -51,13 +56,25 @@ public record ResultRun(
         rows.estimateHeapBytes());
   }
 
+  /** Returns all results of {@code received}, which {@code batch} unpacks. */
+  static ResultRun wrapDeferredBatch(ResultBatch received, DeferredBatch batch) {
+    return new ResultRun(
+        Suppliers.memoize(() -> new Rows(batch.unpacker().get()))::get,
+        0,
+        received.getPackedEvents().getEventCount(),
+        received.getFirstOffset(),
+        received.getBatch(),
+        received.getModelVersion(),
+        Ints.saturatedCast(batch.maxBytes() + ROWS_OVERHEAD_BYTES));
+  }
+
   public long getNextOffset() {
     return firstOffset + rowCount;
   }
 
   /** Returns a message with only these results, which shares the bytes of {@code rows}. */
   public ResultBatch toMessage() {
-    ResultBatch whole = rows.message();
+    ResultBatch whole = rows.get().message();
     if (rowCount == Columns.countEvents(whole.getEvents())
         && firstOffset == whole.getFirstOffset()
         && batch == whole.getBatch()
@@ -68,7 +85,7 @@ public record ResultRun(
         .setFirstOffset(firstOffset)
         .setBatch(batch)
         .setModelVersion(modelVersion)
-        .setEvents(rows.events().sliceEvents(firstRow, rowCount))
+        .setEvents(rows.get().events().sliceEvents(firstRow, rowCount))
         .setPredictions(
             whole
                 .getPredictions()
