@@ -97,3 +97,52 @@ A new fleet, on which sockets had a median of 23 and a p99.9 of 81 in 20 s. One 
   So the remaining capacity was near the load, or below it. Two mechanisms still made that worse:
   - The weights moved nearly all load to one source: 1.13 against 0.05 million events/s. They compare syncs, commits and stalls, so they do not see a full link, and the failed source's last report stays the reference for 3 s.
   - A throttled source dispatches after its commit. The time to the results then rose to 150, and the output fell to 1.07 million events/s, as it did before early dispatch. Once the third source was back, the cluster delivered 2.2 million.
+
+## Sixteen sources with early dispatch: commit f9aa5163
+
+As above, with generators of 4 cores, and with `source-1` and later the training sink `sink-0` paused for 2 s. On this fleet, sockets had a median of 28 and a p99.9 of 69 at 10 million, and 26 and 106 at 15 million.
+
+| Million events/s | Label share | Seconds | p50 | p99.9 | Worst | Acknowledgements: p50 | p99.9 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 10 | 0.02 | 90 | 64 | **372** | 447 | 35 | 134 |
+| 3 | 1.0 | 60 | 58 | 121 | 171 | 33 | 97 |
+| 5 | 1.0 | 36 | 80 | **266** | 370 | 47 | 192 |
+| 15 | 0.02 | 45 | **3,766** | refusals | | 55 | 6,791 |
+
+The pauses did not stand out in any run. At 10 million, the stages after the commit added up to 9 on average, but the subscriber's I/O thread used 0.88 cores, because this checker's processor was slower than the earlier ones.
+At 15 million that thread was saturated, 14.1 million results a second arrived, and the backlog reached its bound of 5 GiB. The sinks' role threads then used 0.6 to 0.9 cores.
+
+### The subscriber's I/O thread
+
+Half of that thread's time decoded responses, mostly by copying each result's stream name out of the dictionary, and a fifth polled every call after every response.
+Now the polling thread copies the names, and the responses that arrive together share one poll. On the next fleet the I/O thread used 0.38 cores at 10 million, against 0.6 and 0.88 on the two earlier ones, and the polling thread about as much.
+The two changes were not timed apart, and those machines differ. A run of the old client on the same fleet was too disturbed to compare.
+
+### A noisy fleet, and the throttled state
+
+On that next fleet, sockets had a median of 39 and a p99.9 of 236. Six to eight of the 24 sources and sinks lost 2 to 4.5 cores, and so did a controller. Three runs at 10 million all missed:
+
+| Client | Seconds | p50 | p99.9 | What happened |
+| --- | --- | --- | --- | --- |
+| New | 60 | | | The worst latency of 2 s was 117 to 435 until the training sink's pause at 40 s. The output then fell to about 8 million, and the latency rose to 11 s. The script's timeout ended the run before its report, with no wrong result among 899 million |
+| Old | 42 | 132 | 1,673 | It began with a backlog of 2 s, which drained |
+| New | 42 | 391 | 9,003 | Throttled from its second second to its 39th |
+
+**Throttling sustains itself.** A stall fills the credit window, and every source then [dispatches after its commit](bugs/latency/early-dispatch-under-overload.md). The slow ones delay the order again: the time from a commit to its results
+rose from about 12 to 130, of which `train` was 55 to 85. The credit then admits about the recent rate and no more, so the backlog does not drain, although no thread uses over 0.6 cores.
+[The window's reduction to 200 ms](fairness.md#a-window-of-at-most-200-ms) lowered that margin further, from 1.17 to 1.05 times the recent rate by the formula above.
+
+Exempting slow sources from the rule would be another detector beside four windows. The remedy is a limit that counts a run from its close to its results, so that every run can be dispatched early.
+
+## 100 million events/s
+
+[The earlier estimate](scale.md#100-million-eventss-on-25-gbe-on-paper) still holds for links, disks and processors: nodes now exchange 216 bytes per flight instead of 220. The single threads, from the runs at 10 and 15 million:
+
+| Thread | Cores at 10 million | Limit, million events/s | Divides by |
+| --- | --- | --- | --- |
+| A sink's role thread | 0.43 to 0.6 | About 17 | Only in part: every sink walks every micro-batch |
+| One Java subscriber's I/O thread | 0.38 | About 25 | Shards |
+| The leading controller's role thread | 0.33, and no more at 15 million | Not reached. Its cost follows the runs, and not the events | |
+| The update chain at label share 0.02 | 0.13 | About 75 | Nothing |
+
+So 100 million needs sinks that handle another pair's run as one item, or micro-batches of about 3,000 events, and at least four shards.
