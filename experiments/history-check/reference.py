@@ -1,6 +1,8 @@
-"""Sequential SGD, written from docs/reference/model.md and docs/reference/hashed-columns.md."""
+"""Sequential SGD and the changes of its model, written from the manual's formulas."""
 
+import copy
 import zlib
+from dataclasses import dataclass
 from functools import cache
 from itertools import pairwise
 
@@ -8,7 +10,9 @@ import numpy as np
 import pandas as pd
 from numpy.typing import NDArray
 
-from workload import Job
+from workload import Integers, Job
+
+Floats = NDArray[np.float64]
 
 MASK = (1 << 64) - 1
 WEIGHT_UNIT = 2.0**-24
@@ -26,20 +30,47 @@ def compute_key(name: str, text: str) -> int:
     return mix_key(zlib.crc32(name.encode()) << 32 | zlib.crc32(text.encode()))
 
 
-class HashedTable:
-    """The hashed weights of a job with exactly one column that has `keep_latest`."""
+@dataclass
+class Model:
+    job: Job
+    # In the order of the job's numeric features.
+    weights: Floats
+    intercept: float
+    # The last one stays 0, and stands for every missing term.
+    hashed_weights: Floats
+    # By value of the column that expires, in the order of each value's latest label.
+    regions: dict[str, int]
 
-    def __init__(self, job: Job, events: pd.DataFrame) -> None:
+    def convert_to_job(self, job: Job) -> None:
+        """`job` must add no feature, and keep the layout of the hashed weights."""
+        previous = {
+            feature["name"]: (feature, weight)
+            for feature, weight in zip(list_numeric_features(self.job), self.weights, strict=True)
+        }
+        weights = []
+        for feature in list_numeric_features(job):
+            old, weight = previous[feature["name"]]
+            self.intercept += weight * ((feature["offset"] - old["offset"]) / old["scale"])
+            weights.append(weight * (feature["scale"] / old["scale"]))
+        self.job, self.weights = job, np.array(weights)
+
+
+def list_numeric_features(job: Job) -> list[Job]:
+    return [feature for feature in job["features"] if not feature.get("hashed")]
+
+
+class HashedTerms:
+    """The terms of some events, under a job with exactly one column that has `keep_latest`."""
+
+    def __init__(self, model: Model, events: pd.DataFrame) -> None:
+        job = model.job
         columns = [feature for feature in job["features"] if feature.get("hashed")]
         (expiring,) = (column for column in columns if "keep_latest" in column)
-        self.half_size = 1 << job["hash_bits"] - 1
+        self.half_size: int = 1 << job["hash_bits"] - 1
         self.region_count = expiring["keep_latest"]
-        self.region_size = self.half_size // self.region_count // 8 * 8
-        # The last weight stays 0, and stands for every missing term.
-        self.weights = np.zeros(2 * self.half_size + 1)
+        self.region_size: int = self.half_size // self.region_count // 8 * 8
+        self.weights, self.regions = model.hashed_weights, model.regions
         self.values = events[expiring["name"]].tolist()
-        # In the order of each value's latest label.
-        self.regions: dict[str, int] = {}
         terms = [[column["name"]] for column in columns] + job["crosses"]
         self.is_expiring = np.array([expiring["name"] in term for term in terms])
         self.offsets = np.array(
@@ -61,15 +92,13 @@ class HashedTable:
         columns = [events[name].fillna("").tolist() for name in term]
         return list(map(compute_offset, zip(*columns, strict=True)))
 
-    def find_indexes(self, rows: NDArray[np.int64]) -> NDArray[np.int64]:
+    def find_indexes(self, rows: Integers) -> Integers:
         regions = np.array([[self.regions.get(self.values[row], -1)] for row in rows])
         offsets = self.offsets[rows]
         starts = np.where(self.is_expiring, self.half_size + regions * self.region_size, 0)
         return np.where((offsets < 0) | (self.is_expiring & (regions < 0)), -1, starts + offsets)
 
-    def update_weights(
-        self, rows: NDArray[np.int64], residuals: NDArray[np.float64], rate: float, l2: float
-    ) -> None:
+    def update_weights(self, rows: Integers, residuals: Floats, rate: float, l2: float) -> None:
         for row in rows:
             region = self.regions.pop(self.values[row], len(self.regions))
             if region == self.region_count:
@@ -87,32 +116,60 @@ class HashedTable:
         self.weights[-1] = 0
 
 
-def compute_results(
-    job: Job, events: pd.DataFrame, batches: NDArray[np.int64]
-) -> tuple[NDArray[np.float64], NDArray[np.int64]]:
-    """Returns the probabilities and model versions of `events`, which are in result order."""
-    rate, l2, clip = (job["optimizer"][key] for key in ("learning_rate", "l2", "gradient_clip"))
-    numeric = [feature for feature in job["features"] if not feature.get("hashed")]
-    features = np.nan_to_num(
-        np.column_stack([(events[f["name"]] - f["offset"]) / f["scale"] for f in numeric])
-    )
-    clip_factors = clip / np.maximum(clip, np.abs(features).max(axis=1))
-    labels = events["label"].to_numpy()
-    table = HashedTable(job, events) if "crosses" in job else None
-    weights, intercept, version = np.zeros(len(numeric)), 0.0, 0
-    probabilities, versions = np.empty(len(events)), np.empty(len(events), np.int64)
-    for start, end in pairwise([0, *(np.flatnonzero(np.diff(batches)) + 1), len(events)]):
-        rows = np.arange(start, end)
-        margins = features[rows] @ weights + intercept
-        if table:
-            margins += table.weights[table.find_indexes(rows)].sum(axis=1)
-        probabilities[rows], versions[rows] = 1 / (1 + np.exp(-margins)), version
-        rows = rows[~np.isnan(labels[rows])]
-        if len(rows):
-            residuals = (probabilities[rows] - labels[rows]) * clip_factors[rows]
-            weights -= rate * (residuals @ features[rows] + len(rows) * l2 * weights)
-            intercept -= rate * residuals.sum()
-            if table:
-                table.update_weights(rows, residuals, rate, l2)
-            version += 1
-    return probabilities, versions
+class Trainer:
+    """Applies micro-batches and changes in their order."""
+
+    def __init__(self, jobs: list[Job], kept_versions: set[int]) -> None:
+        job = jobs[0]
+        hashed_weights = np.zeros((1 << job.get("hash_bits", 0)) + 1)
+        self.model = Model(job, np.zeros(len(list_numeric_features(job))), 0.0, hashed_weights, {})
+        self.jobs = jobs
+        self.version = 0
+        self.is_frozen = False
+        self.kept_versions = kept_versions
+        self.kept_models = {0: copy.deepcopy(self.model)}
+
+    def advance_version(self) -> None:
+        self.version += 1
+        if self.version in self.kept_versions:
+            self.kept_models[self.version] = copy.deepcopy(self.model)
+
+    def apply_change(self, kind: str, argument: int) -> None:
+        if kind in ("freeze", "unfreeze"):
+            self.is_frozen = kind == "freeze"
+            return
+        job = self.jobs[argument] if kind == "job-update" else self.model.job
+        if kind == "rollback":
+            self.model = copy.deepcopy(self.kept_models[argument])
+        self.model.convert_to_job(job)
+        self.advance_version()
+
+    def score_events(self, events: pd.DataFrame, batches: Integers) -> tuple[Floats, Integers]:
+        """Returns the probabilities and model versions of `events`, and trains on them."""
+        model = self.model
+        optimizer = model.job["optimizer"]
+        rate, l2, clip = (optimizer[key] for key in ("learning_rate", "l2", "gradient_clip"))
+        numeric = list_numeric_features(model.job)
+        features = np.nan_to_num(
+            np.column_stack([(events[f["name"]] - f["offset"]) / f["scale"] for f in numeric])
+        )
+        clip_factors = clip / np.maximum(clip, np.abs(features).max(axis=1))
+        labels = events["label"].to_numpy()
+        terms = HashedTerms(model, events) if "crosses" in model.job else None
+        probabilities, versions = np.empty(len(events)), np.empty(len(events), np.int64)
+        for start, end in pairwise([0, *(np.flatnonzero(np.diff(batches)) + 1), len(events)]):
+            rows = np.arange(start, end)
+            margins = features[rows] @ model.weights + model.intercept
+            if terms:
+                margins += model.hashed_weights[terms.find_indexes(rows)].sum(axis=1)
+            probabilities[rows], versions[rows] = 1 / (1 + np.exp(-margins)), self.version
+            rows = rows[~np.isnan(labels[rows])]
+            if len(rows) and not self.is_frozen:
+                residuals = (probabilities[rows] - labels[rows]) * clip_factors[rows]
+                gradient = residuals @ features[rows] + len(rows) * l2 * model.weights
+                model.weights -= rate * gradient
+                model.intercept -= rate * residuals.sum()
+                if terms:
+                    terms.update_weights(rows, residuals, rate, l2)
+                self.advance_version()
+        return probabilities, versions

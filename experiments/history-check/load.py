@@ -1,0 +1,168 @@
+"""The client processes of one phase."""
+
+import argparse
+import multiprocessing
+import os
+import subprocess
+from pathlib import Path
+
+from ecstream import ClientConfig
+
+import clients
+import workload
+from cluster import COMMAND, TIMEOUT_SECONDS, Cluster, wait_until
+
+FILE_EVENT_COUNT = 60_000
+FILE_RATE = 150
+
+
+class Load:
+    def __init__(
+        self, cluster: Cluster, directory: Path, first_instance: int, options: argparse.Namespace
+    ) -> None:
+        directory.mkdir()
+        self.directory = directory
+        self.options = options
+        self.config = cluster.config
+        spawner = multiprocessing.get_context("spawn")
+        self.context = context = clients.Context(
+            self.config,
+            directory,
+            options.hash_bits > 0,
+            first_instance,
+            spawner.Event(),
+            spawner.Value("q", 0),
+        )
+        self.readers = spawner.Process(target=clients.run_readers, args=(context,))
+        self.processes = [
+            spawner.Process(target=clients.run_small_producers, args=(context,)),
+            *(
+                spawner.Process(target=clients.run_producer, args=(context, index))
+                for index in clients.BULK_PROFILES
+            ),
+            *(
+                spawner.Process(target=clients.run_subscriber, args=(context, is_lagging))
+                for is_lagging in (False, True)
+            ),
+        ]
+        for process in [self.readers, *self.processes]:
+            process.start()
+        self.java = self.start_java_clients()
+        self.file_producers: dict[int, subprocess.Popen[bytes]] = {}
+        self.consumers: list[subprocess.Popen[bytes]] = []
+        self.start_commands()
+
+    def start_java_clients(self) -> subprocess.Popen[bytes]:
+        config = ClientConfig.read_file(self.config)
+        readers = [
+            f"{index}:{reader['subscription']}:{-1 if reader['shard'] is None else reader['shard']}"
+            for index, reader in enumerate(workload.list_readers())
+            if reader["client"] == "java"
+        ]
+        properties = {
+            "sources": ",".join(config.source_addresses),
+            "sinks": ",".join(config.sink_addresses),
+            "clusterId": config.cluster_id,
+            "directory": self.directory,
+            "firstInstance": self.context.first_instance,
+            "producerCount": self.options.java_producers,
+            "jobCount": workload.JOB_COUNT,
+            "readers": ",".join(readers),
+        }
+        return subprocess.Popen(
+            [
+                Path(os.environ["JAVA_HOME"]) / "bin" / "java",
+                *("-Xmx1g", "-XX:ActiveProcessorCount=8", "--enable-native-access=ALL-UNNAMED"),
+                "--sun-misc-unsafe-memory-access=allow",
+                *("--class-path", COMMAND.parents[1] / "target" / "launch" / "lib" / "*"),
+                *(f"-D{name}={value}" for name, value in properties.items()),
+                Path(__file__).with_name("java") / "JavaClients.java",
+            ],
+            stdin=subprocess.PIPE,
+            bufsize=0,
+        )
+
+    def start_commands(self) -> None:
+        # Release 0.4.0 can neither send hashed columns nor read the cursors of a later `produce`.
+        produce_command = COMMAND if self.context.is_hashed else self.options.commands[-1]
+        for index, command in zip(workload.FILE_PRODUCERS, self.options.commands, strict=False):
+            path = self.directory.parent / f"input-{index}.csv"
+            event_ids = workload.list_event_ids(index, 0, 0, FILE_EVENT_COUNT)
+            workload.write_input(path, event_ids, self.context.is_hashed)
+            self.record_file_send(index, "open", 0)
+            arguments = [*self.list_arguments(produce_command, "produce"), path]
+            self.file_producers[index] = subprocess.Popen([*arguments, f"--rate={FILE_RATE}"])
+            arguments = [*self.list_arguments(command, "consume"), f"--subscription=file-{index}"]
+            output_path = self.directory / f"read-file-{index}.csv"
+            self.consumers.append(subprocess.Popen([*arguments, "--output", output_path]))
+
+    def record_file_send(self, index: int, kind: str, end: int) -> None:
+        clients.append_record(self.directory / f"sends-{index}.csv", index, 0, kind, 0, end)
+
+    def list_arguments(self, command: Path, subcommand: str) -> list[str | Path]:
+        config = self.config if command == COMMAND else self.config.with_name("earlier.yaml")
+        return [command, subcommand, "--config", config]
+
+    def check_clients(self) -> None:
+        """Raises if any client has failed."""
+        for command in [self.java, *self.consumers, *self.file_producers.values()]:
+            if command.poll():
+                raise RuntimeError(f"{command.args!r:.200} has exited with {command.returncode}")
+        for process in [self.readers, *self.processes]:
+            if process.exitcode:
+                raise RuntimeError(f"{process.name} has exited with {process.exitcode}")
+        if (path := self.directory / "failure.txt").exists():
+            raise RuntimeError(f"a Python client has failed: {path.read_text()}")
+
+    def finish_clients(self) -> None:
+        """Completes the files, stops the producers, and lets the readers reach the end."""
+        assert self.java.stdin
+        self.check_clients()
+        self.context.stop_event.set()
+        self.java.stdin.write(b"stop\n")
+        for index, producer in list(self.file_producers.items()):
+            del self.file_producers[index]
+            producer.kill()
+            producer.wait()
+            arguments = list(producer.args)  # type: ignore[arg-type]
+            subprocess.run(arguments[:-1], check=True, timeout=TIMEOUT_SECONDS)
+            self.record_file_send(index, "ack", FILE_EVENT_COUNT)
+        wait_until("exit of the producers", self.have_producers_stopped)
+        while self.consumers:
+            consumer = self.consumers.pop()
+            consumer.kill()
+            consumer.wait()
+            arguments = [*consumer.args, "--until-end"]  # type: ignore[misc]
+            subprocess.run(arguments, check=True, timeout=TIMEOUT_SECONDS)
+        last_line = (self.directory / "read-file-4.csv").read_bytes().rsplit(b"\n", 2)[1]
+        self.context.end_offset.value = int(last_line.split(b",")[0]) + 1
+        self.java.stdin.write(b"%d\n" % self.context.end_offset.value)
+        self.java.wait(TIMEOUT_SECONDS)
+        wait_until("exit of the Python readers", lambda: not self.readers.is_alive())
+        self.check_clients()
+
+    def have_producers_stopped(self) -> bool:
+        self.check_clients()
+        is_python_running = any(process.is_alive() for process in self.processes)
+        return not is_python_running and (self.directory / "java-stopped").exists()
+
+    def kill_clients(self) -> None:
+        for process in [self.readers, *self.processes]:
+            process.kill()
+        for command in [self.java, *self.file_producers.values(), *self.consumers]:
+            command.kill()
+
+    def wait_for_progress(self) -> None:
+        """Waits for the acknowledgement of a new request, and then for more results."""
+        # An acknowledgement, a send and its acknowledgement take at most this many bytes.
+        self.wait_for_growth(self.directory / "sends-2.csv", 150)
+        self.wait_for_growth(self.directory / "python-live.csv", 1)
+        self.wait_for_growth(self.directory / "rows-java.csv", 1)
+
+    def wait_for_growth(self, path: Path, byte_count: int) -> None:
+        def measure_size() -> int:
+            self.check_clients()
+            return path.stat().st_size if path.exists() else 0
+
+        expected_size = measure_size() + byte_count
+        wait_until(f"growth of {path.name}", lambda: measure_size() >= expected_size)
