@@ -45,7 +45,10 @@ def write_replay_files(history: History, directory: Path) -> None:
     arguments = [f"--job={directory.parent}/job-0.json"]
     arguments += [f"--{name}={directory}/{name}.csv" for name in ("input", "results")]
     for kind, argument, batch in history.changes[["kind", "argument", "batch"]].to_numpy():
-        values = {"job-update": f"={directory.parent}/job-{argument}.json", "rollback": f"={argument}"}
+        values = {
+            "job-update": f"={directory.parent}/job-{argument}.json",
+            "rollback": f"={argument}",
+        }
         arguments.append(f"--{kind}={batch}{values.get(kind, '')}")
     (directory / "replay-arguments").write_text(shlex.join(arguments) + "\n")
 

@@ -34,7 +34,9 @@ def check_delivery(history: History) -> None:
     """P1, P2, P10, and the producer order of P3."""
     results = history.results
     require_condition(np.array_equal(results["offset"], np.arange(len(results))), "P2 offsets")
-    ids_by_producer = dict(iter(results["event_id"].groupby(results["event_id"] // 2**PRODUCER_SHIFT)))
+    ids_by_producer = dict(
+        iter(results["event_id"].groupby(results["event_id"] // 2**PRODUCER_SHIFT))
+    )
     producers = history.sends["producer"].unique()
     require_condition(ids_by_producer.keys() == set(producers), "P2 producers")
     for key, records in history.sends.groupby("producer"):

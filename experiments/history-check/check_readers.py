@@ -98,8 +98,10 @@ def check_positions(name: str, records: pd.DataFrame) -> None:
 
 def check_fencing(name: str, records: pd.DataFrame) -> None:
     """A commit that starts after the next instance has opened the shard must fail."""
-    successor_times = records["instance"].add(1).map(
-        select_records(records, "open").set_index("instance")["time"]
+    successor_times = (
+        records["instance"]
+        .add(1)
+        .map(select_records(records, "open").set_index("instance")["time"])
     )
     # The commits of one instance do not overlap.
     start_times = records["time"].where(records["kind"] == "commit").groupby(records["instance"])

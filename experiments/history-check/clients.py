@@ -93,7 +93,9 @@ def run_producer(context: Context, index: int) -> None:
 
 
 def run_small_producers(context: Context) -> None:
-    functions: list[Callable[[], None]] = [partial(run_producer, context, i) for i in SMALL_PROFILES]
+    functions: list[Callable[[], None]] = [
+        partial(run_producer, context, i) for i in SMALL_PROFILES
+    ]
     run_threads(functions, context.directory / "failure.txt")
 
 
@@ -133,7 +135,7 @@ class ReaderInstance:
         reader: dict[str, Any] = workload.list_readers()[index]
         config = ClientConfig.read_file(context.config)
         offset = previous.subscriber.next_offset if previous else None
-        self.subscriber = Subscriber(
+        self.subscriber: Subscriber = Subscriber(
             dataclasses.replace(config, timeout_seconds=TIMEOUT_SECONDS),
             reader["subscription"],
             offset,

@@ -9,6 +9,7 @@ import subprocess
 import time
 import urllib.request
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -32,11 +33,13 @@ def run_command(*arguments: object) -> str:
 
 
 def wait_until(description: str, condition: Callable[[], bool]) -> None:
-    deadline = time.monotonic() + TIMEOUT_SECONDS
+    start_time = time.monotonic()
     while not condition():
-        if time.monotonic() > deadline:
+        if time.monotonic() - start_time > TIMEOUT_SECONDS:
             raise TimeoutError(f"no {description} within {TIMEOUT_SECONDS} s")
         time.sleep(0.2)
+    if (seconds := time.monotonic() - start_time) > 5:
+        print(time.strftime("%X"), f"waited {seconds:.0f} s for {description}", flush=True)
 
 
 class Cluster:
@@ -60,7 +63,7 @@ class Cluster:
         self.start_nodes()
 
     def start_nodes(self) -> None:
-        """Starts the nodes that were killed, and waits until all are healthy."""
+        """Starts the nodes that were killed, and waits until each has been healthy."""
         for node in self.nodes:
             node_id = node["id"]
             if node_id not in self.processes:
@@ -72,7 +75,8 @@ class Cluster:
                         stderr=log,
                         group=group_id,
                     )
-        wait_until("health of every node", lambda: all(map(self.is_healthy, self.nodes)))
+        for node in self.nodes:
+            wait_until(f"health of {node['id']}", partial(self.is_healthy, node))
 
     def is_healthy(self, node: Node) -> bool:
         for node_id, process in self.processes.items():

@@ -23,17 +23,17 @@ Check = Callable[[History], object]
 Case = tuple[str, str, Any, Check, str]
 
 
-def replace_cell(table: pd.DataFrame, row: Any, column: str, value: Any) -> pd.DataFrame:
+def replace_cell(table: pd.DataFrame, row: int, column: str, value: float | str) -> pd.DataFrame:
     changed = table.copy()
     changed.loc[row, column] = value
     return changed
 
 
-def add_to_cell(table: pd.DataFrame, row: Any, column: str, increment: float) -> pd.DataFrame:
+def add_to_cell(table: pd.DataFrame, row: int, column: str, increment: float) -> pd.DataFrame:
     return replace_cell(table, row, column, table[column][row] + increment)
 
 
-def drop_row(table: pd.DataFrame, row: Any) -> pd.DataFrame:
+def drop_row(table: pd.DataFrame, row: int) -> pd.DataFrame:
     return table.drop(row).reset_index(drop=True)
 
 
@@ -97,9 +97,10 @@ def list_model_cases(history: History) -> Iterator[Case]:
     yield "wrong job", "changes", other_job, check_model, "P6 probability"
     later = add_to_cell(changes, update, "offset", 1)
     yield "late job update", "changes", later, check_model, "P4 offset"
-    rollback = select_records(changes, "rollback").index[0]
-    other_version = add_to_cell(changes, rollback, "argument", 1)
-    yield "rollback to the next version", "changes", other_version, check_model, "P6 probability"
+    # The versions before and after a job update are the same model under a later job.
+    rollback = select_records(changes[changes["argument"] >= 2], "rollback").index[0]
+    other_version = add_to_cell(changes, rollback, "argument", -2)
+    yield "rollback to another version", "changes", other_version, check_model, "P6 probability"
     if history.is_hashed:
         jobs = copy.deepcopy(history.jobs)
         for job in jobs:

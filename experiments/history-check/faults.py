@@ -105,7 +105,9 @@ def inject_fault(
     action, _, argument = fault.partition(":")
     if action == "resize":
         print(time.strftime("%X"), "FAULT", fault, flush=True)
-        run_command("cluster", "resize", cluster.directory, *(f"--{o}" for o in argument.split("+")))
+        run_command(
+            "cluster", "resize", cluster.directory, *(f"--{o}" for o in argument.split("+"))
+        )
         wait_for_progress()
         cluster.adopt_nodes()
         return

@@ -5,6 +5,7 @@ import multiprocessing
 import os
 import subprocess
 from pathlib import Path
+from typing import cast
 
 from ecstream import ClientConfig
 
@@ -72,7 +73,8 @@ class Load:
         return subprocess.Popen(
             [
                 Path(os.environ["JAVA_HOME"]) / "bin" / "java",
-                *("-Xmx1g", "-XX:ActiveProcessorCount=8", "--enable-native-access=ALL-UNNAMED"),
+                *("-Xmx1g", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"),
+                *("-XX:ActiveProcessorCount=4", "--enable-native-access=ALL-UNNAMED"),
                 "--sun-misc-unsafe-memory-access=allow",
                 *("--class-path", COMMAND.parents[1] / "target" / "launch" / "lib" / "*"),
                 *(f"-D{name}={value}" for name, value in properties.items()),
@@ -124,7 +126,7 @@ class Load:
             del self.file_producers[index]
             producer.kill()
             producer.wait()
-            arguments = list(producer.args)  # type: ignore[arg-type]
+            arguments = cast(list[str], producer.args)
             subprocess.run(arguments[:-1], check=True, timeout=TIMEOUT_SECONDS)
             self.record_file_send(index, "ack", FILE_EVENT_COUNT)
         wait_until("exit of the producers", self.have_producers_stopped)
@@ -132,7 +134,7 @@ class Load:
             consumer = self.consumers.pop()
             consumer.kill()
             consumer.wait()
-            arguments = [*consumer.args, "--until-end"]  # type: ignore[misc]
+            arguments = [*cast(list[str], consumer.args), "--until-end"]
             subprocess.run(arguments, check=True, timeout=TIMEOUT_SECONDS)
         last_line = (self.directory / "read-file-4.csv").read_bytes().rsplit(b"\n", 2)[1]
         self.context.end_offset.value = int(last_line.split(b",")[0]) + 1

@@ -50,7 +50,11 @@ def run_phase(
     try:
         load.wait_for_progress()
         time.sleep(5)
+        deadline = time.monotonic() + options.max_seconds
         for fault in faults.split(","):
+            if time.monotonic() > deadline:
+                print(time.strftime("%X"), "SKIPPED", fault, flush=True)
+                continue
             record_early_batches(cluster, directory)
             if fault == "backup":
                 take_backup(cluster, directory)
@@ -132,10 +136,12 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--hash-bits", type=int, default=0, help="0 selects a dense job")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--sources", type=int, default=3)
+    parser.add_argument("--processors", type=int, default=6)
     parser.add_argument("--java-producers", type=int, default=200)
     parser.add_argument("--set", action="append", default=[], help="as for `cluster start`")
     parser.add_argument("--faults", default=DEFAULT_FAULTS, help="may include one `backup`")
     parser.add_argument("--faults-after-restore", default="stall:sources,wipe:zone")
+    parser.add_argument("--max-seconds", type=int, default=3600, help="of each phase's faults")
     parser.add_argument("--earlier-release", type=Path, help="the bin/ecstream of that release")
     options = parser.parse_args()
     options.commands = [COMMAND, *filter(None, [options.earlier_release])]
@@ -153,14 +159,14 @@ def main() -> None:
     try:
         run_command(
             *("cluster", "start", cluster.directory, "--job", options.directory / "job-0.json"),
-            *("--tls", "--zones", 3, "--code", "2+1", "--processors", 6, "--sinks", 4),
+            *("--tls", "--zones", 3, "--code", "2+1", "--processors", options.processors, "--sinks", 4),
             *("--sources", options.sources, *(f"--set={setting}" for setting in options.set)),
         )
         write_earlier_config(cluster)
         create_subscriptions(cluster, len(options.commands))
         cluster.adopt_nodes()
         run_phase(cluster, "original", options.faults, 0, options)
-        if "backup" in options.faults:
+        if (options.directory / "backup").exists():
             restore_backup(cluster, options.directory)
             faults = options.faults_after_restore
             run_phase(cluster, "after-restore", faults, FIRST_INSTANCE_AFTER_RESTORE, options)
