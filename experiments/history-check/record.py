@@ -159,7 +159,17 @@ def main() -> None:
     try:
         run_command(
             *("cluster", "start", cluster.directory, "--job", options.directory / "job-0.json"),
-            *("--tls", "--zones", 3, "--code", "2+1", "--processors", options.processors, "--sinks", 4),
+            *(
+                "--tls",
+                "--zones",
+                3,
+                "--code",
+                "2+1",
+                "--processors",
+                options.processors,
+                "--sinks",
+                4,
+            ),
             *("--sources", options.sources, *(f"--set={setting}" for setting in options.set)),
         )
         write_earlier_config(cluster)
