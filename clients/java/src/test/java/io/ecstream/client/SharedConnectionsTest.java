@@ -109,6 +109,28 @@ class SharedConnectionsTest {
   }
 
   @Test
+  void aProducerOpensOnSharedConnectionsAfterTheRemovalOfTheFirstSource() throws Exception {
+    first.activeSources = createList(1, "first", Map.of("first", first, "second", second));
+    second.activeSources = createList(1, "second", Map.of("first", first, "second", second));
+    openProducers(1, 1);
+    sendFromEachProducer();
+    first.activeSources = createList(2, "first", Map.of("second", second));
+    second.activeSources = createList(2, "second", Map.of("second", second));
+    await().until(() -> first.openConnectionCount.get() == 0);
+
+    Producer later =
+        Producer.open(config, "later", ProducerOptions.DEFAULTS.withMaxConnectionCount(1));
+    producers.add(later);
+
+    assertThat(later.send(Event.createUnlabelled("s", 0, 1)))
+        .succeedsWithin(Duration.ofSeconds(30))
+        .isEqualTo(1L);
+    producers.remove(later);
+    later.close();
+    sendFromEachProducer();
+  }
+
+  @Test
   void aFencedProducerDoesNotStopTheOthersOfItsConnection() throws Exception {
     openProducers(2, 1);
     Producer fenced = producers.remove(1);

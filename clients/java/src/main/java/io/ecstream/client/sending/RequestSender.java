@@ -108,7 +108,7 @@ public final class RequestSender<R extends RequestSender.Request> {
   /**
    * Creates a sender without requests.
    *
-   * @param sourceOrder the index of every source, by preference
+   * @param sourceOrder the index of every source, by preference. Removed sources leave gaps
    * @param weightThreshold a random number from 0 to 99; see {@link SourceWeight}
    */
   public RequestSender(
@@ -121,7 +121,7 @@ public final class RequestSender<R extends RequestSender.Request> {
     this.committedSequence = committedSequence;
     this.transport = transport;
     this.listener = listener;
-    policy = new HedgePolicy(sourceOrder.size(), nowNanos);
+    policy = new HedgePolicy(Collections.max(sourceOrder) + 1, nowNanos);
     calls = new SourceCallSet(sourceOrder, weightThreshold, nowNanos);
     activeCall = calls.listCalls().get(0);
     resumeNanos = nowNanos;
