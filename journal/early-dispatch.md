@@ -56,15 +56,30 @@ Each row is one run of 44745b6d, with the named parts switched off, at a steal o
 Shorter runs gain 14 ms without stalls, and almost nothing once all nodes stall. Early dispatch gains 2 ms without stalls, and 22 to 25 ms with them.
 The holders repeated 1.8% of the micro-batches after a mismatch, with requests that fill a part of a micro-batch. With a few events per request that share will be higher, and was not measured.
 
-| Relative to 0.4.0, at label share 0.02 | None | Four sources | Every source | All nodes |
-| --- | --- | --- | --- | --- |
-| Required | 0.65 / 0.8 | 0.6 / 0.6 | 0.7 / 0.7 | 0.7 / 0.7 |
-| Measured | 0.44 / 0.64 | 0.37 / 0.23 | 0.41 / 0.70 | 0.51 / **0.76** |
-
 0.4.0 was not run at label share 1.0. A run with 30 ms and no early dispatch was meant to stand for it, but was overloaded by a steal of 5 cores: its medians were 1 to 7 s, and 82 ms in the last phase.
 
 **The costs.** Early dispatch adds 5% to the CPU time, nearly all at the processors, which wake three times for a run instead of once. The sinks send 13 more bytes per event and the sources 6 fewer.
 An acknowledgement waits for the encoding, so the median of `store` rose from 2.8 to 5.4 ms, while `train` and `process` together fell from 6.1 to 1.4. Under `lookahead` at label share 1.0 the sources send 417 bytes per event instead of 278.
+
+## Against 0.4.0
+
+`measure-stalls SEED LABEL_SHARE` with its 40 s of warm-up, on an otherwise idle 32-core machine with ext4. The builds alternated. No result was wrong or refused. A cell has the median / p99.9 in ms.
+
+| Label share | Seed | Build | None | Four sources, 0.5 | Every source, 0.25 | All nodes, 0.25 | Nodes' CPU time, ns per event | Hedged micro-batches | Steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.02 | 1 | 0.4.0 | 39.5 / 64 | 57.1 / 157 | 73.5 / 209 | 95.9 / 239 | 6,925 | 8,294 | 0.30 |
+| | | f9aa5163 | 15.5 / 30 | 17.4 / 30 | 26.3 / 122 | 50.9 / 222 | 6,857 | 4,019 | 0.20 |
+| | 2 | 0.4.0 | 35.7 / 59 | 51.8 / 133 | 63.6 / 156 | 86.4 / 208 | 6,452 | 6,631 | 0.03 |
+| | | f9aa5163 | 14.9 / 28 | 17.9 / 31 | 23.5 / 124 | 45.4 / 153 | 6,529 | 3,118 | 0.02 |
+| | 3 | 0.4.0 | 36.8 / 64 | 52.5 / 138 | 64.5 / 185 | 85.0 / 214 | 6,547 | 10,019 | 0.03 |
+| | | f9aa5163 | 15.0 / 29 | 17.8 / 34 | 23.0 / 114 | 39.7 / 142 | 6,535 | 2,850 | 0.02 |
+
+| Ratio of the medians | None | Four sources | Every source | All nodes |
+| --- | --- | --- | --- | --- |
+| Required | 0.65 / 0.8 | 0.6 / 0.6 | 0.7 / 0.7 | 0.7 / 0.7 |
+| Label share 0.02 | 0.41 / 0.45 | 0.34 / 0.23 | 0.36 / 0.66 | 0.53 / **0.72** |
+
+The last tail misses its ratio; seed by seed it is 0.93, 0.74 and 0.66. **In this layout the nodes need as much CPU time as under 0.4.0**, with three times as many runs.
 
 ## What the tail consists of
 

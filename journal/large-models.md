@@ -92,6 +92,20 @@ The two sinks took 2.3 µs of CPU time per event, with the restart of one, and t
 
 In a profile of the sink that takes the snapshots, at 570,000 events/s with 2% labels on the same machine, the lookups were 24% of its CPU time, as they were with 2^14 weights. Training was 8%, and encoding the snapshots 2%.
 
+### On an idle machine
+
+32 cores with ext4, 100 processors, `--unique-ids --duration 30 --fault kill --fault-count 2 --fault-node sink-0`. The nodes are killed after 10 s and restarted after 20. One run each, and every result had the bits of the uncoded learner.
+Rates are in million events/s, and CPU times in ns per event.
+
+| Build | Offered | Label share | Output | p50, ms | p99.9, ms | Worst, ms | Gap, ms | Refused | Controllers | Processors | Sinks | Sources | `bench` | Steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 4e65d2ec | 1.5 | 0.02 | 1.50 | 23.3 | 64 | 88 | 37 | 0 | 331 | 2,213 | 1,888 | 1,440 | 1,549 | 0.06 |
+| 4e65d2ec | 4 | 0.02 | 1.92 | | | | 309 | 64 million | 293 | 1,556 | 1,952 | 1,533 | 1,688 | 4.2 |
+| 4e65d2ec | 1 | 1.0 | 0.62 | 17,334 | | | 127 | 9 million | 781 | 4,358 | 6,989 | 2,575 | 2,897 | 1.1 |
+
+The CPU times include the restarts of 20 processors and a sink. Both overloads began in the warm-up, so they are not due to the fault. At 4 million the checker also fell 10 s behind.
+With every event labelled, the events waited for credit, and the median of `train` was 72 ms instead of 2, so the serial training is the limit.
+
 ## Not built
 
 - **Loading a table before its import or rollback is ordered.** Output pauses while the sinks load it.

@@ -68,7 +68,14 @@ The lookup's share of the samples fell from 17.8% of 4,007 to 13.2% of 2,948, an
 | 1,000 | A sink is killed | 53 | 114 | 156 | 59 | 3.03 | 6.38 |
 | 1,000 | A sink is killed, and restarted 8 s later | 61 | 184 | 257 | 175 | 5.57 | 7.62 |
 
-The last run has little margin. Its maximum came at the kill, and its cores waited 153 s in total for the host during it and the first row, against 7 s for each other pair of runs. It was not repeated, so the restart and the host cannot be told apart as causes.
+The last run's maximum came at the kill, and its cores waited 153 s in total for the host during it and the first row, against 7 s for each other pair of runs. It was repeated twice, for 30 s and with the restart after 10:
+
+| Build | Host | Median, ms | p99.9, ms | Maximum, ms | p99.9 without a filter, ms | Both sinks, cores | `bench`, cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 4e65d2ec | Noisy: the run before it had a steal of 3.6 | 73 | **227** | 274 | 184 | 5.22 | 6.73 |
+| f9aa5163 | A steal of 0.01 | 51 | 145 | 190 | 109 | 4.39 | 5.48 |
+
+Both maxima came 0.1 s after the kill. So the limit is met on a quiet host, and the restart is not what endangers it.
 The run with a slow subscriber has the same median as the one without, and a p99.9 that is 15 ms higher; its sinks also write every result to disk.
 
 Of the 7.4 cores of `bench`, the Java client's I/O threads take 3.5, the polling threads 2.25, and the comparison 0.26. A sink's API threads take 1.1 cores, its workers 0.5, its role thread 0.4, and the writer 0.13.

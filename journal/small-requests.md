@@ -60,5 +60,19 @@ No profile of the failure exists. These causes follow from the code and from pro
 | `bench` took as much CPU time as the nodes, with 32 I/O threads that slept between requests | Clients beyond the first share a quarter of the threads, and a sender of many producers sleeps at least 1 ms | None |
 | A cold source gets its whole part within 3 s | Its weight rises over 20 s if it starts among many requests | On a starved machine, a cold cluster served a tenth of its later rate |
 
-**The changed build has not been timed on an idle machine.** The script now starts 4 sources, because with 3 a role thread is busy 60% of the time, and gets half as much again when a source fails.
+The script now starts 4 sources, because with 3 a role thread is busy 60% of the time, and gets half as much again when a source fails.
 The next step would be to serialize the answers outside that thread.
+
+## The kill after those changes
+
+`DURATION=30 experiments/small-requests/measure.sh kill` on otherwise idle 32-core machines with ext4. The source is killed after 3 s and restarted after 6. One run each, and no result was wrong.
+
+| Build | Sources | Warm-up, s | Steal | p50, ms | p99, ms | p99.9, ms | Worst, ms | Refused | Cores of sources | Other nodes | `bench` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 4e65d2ec | 4 | 30 | 3.6 | 434 | 8,921 | 9,167 | | 360 | 10.0 | 4.0 | 9.9 |
+| 4e65d2ec | 3 | 30 | 7.6 | 18,285 | | | | 10 million | 10.2 | 4.5 | 10.6 |
+| f9aa5163 | 4 | 30 | 0.16 | 23 | 364 | 781 | 967 | 0 | 8.8 | 4.1 | 9.0 |
+| f9aa5163 | 4 | 60 | 0.01 | 21 | 305 | 564 | 843 | 0 | 8.3 | 3.8 | 8.7 |
+
+**The required 200 ms is missed**, but without steal the cluster now recovers. The worst latency of 2 s was 38 to 77 ms before the kill, exceeded 200 ms only in the 3 s after it, and reached 137 and 166 ms after the restart.
+The first two runs were already 2.5 and 18 s late when the warm-up ended, so they show an overload, not the kill. Three sources were not run without steal, so the gain of the changes and that of the fourth source cannot be told apart.
