@@ -67,7 +67,8 @@ public final class PartitionProxy implements AutoCloseable {
           && socketIndex >= blackholedSocketCount
           && !(isClient && isBlackholedRequest.test(ByteBuffer.wrap(buffer, 0, byteCount)))) {
         if (byteCount >= minCorruptedReadBytes) {
-          buffer[byteCount / 2] ^= 1;
+          // A read can hold several frames, and the first of them must not arrive intact.
+          buffer[minCorruptedReadBytes / 2] ^= 1;
         }
         output.getOutputStream().write(buffer, 0, byteCount);
       }
