@@ -6,7 +6,8 @@ low rates on separate machines; the [second](#second-check-at-full-load), the
 [third](#third-check-with-processors-at-a-lower-priority) and the
 [fourth](#fourth-check-at-the-default-priority) ran at full load on one. The
 [fifth](#fifth-check-after-020) covers the changes after 0.2.0, the [sixth](#sixth-check-zones-and-lost-input) zones and lost input,
-and the [seventh](#seventh-check-the-new-event-path) the new event path, hashed columns and backups.
+the [seventh](#seventh-check-the-new-event-path) the new event path, hashed columns and backups, and the
+[eighth](#eighth-check-early-dispatch-many-clients-and-shards) early dispatch, many clients, shards and large tables.
 
 **Result of the first check.** Seven runs on separate machines acknowledged 205 million events. None was lost, repeated,
 reordered or scored wrongly. Five defects of the product and one of the fault suite were found and
@@ -424,3 +425,45 @@ An earlier dense run was abandoned after two faults: it ran both releases' `prod
 The commands of 0.4.0 used a copy of `cluster.yaml` without zones and hashed columns. The first run had the plan `auto`, whose choices were not recorded.
 
 Not checked: power loss, partitions, old disks, filters, job updates, optimizers other than `sgd`, a subscriber that runs through a restore, and full load.
+
+## Eighth check, early dispatch, many clients and shards
+
+Another model that did not write the code extended [experiments/history-check](../experiments/history-check/README.md), whose page lists the clients and faults. The machine mostly had a load average
+of 200 to 350 on 32 cores, and the clients sent about 4,500 events/s. So it judged safety and recovery, and **no time limit**. Each cluster had TLS, three zones, three sources, four sinks, the code 2+1
+and a table of 2^20 hashed weights, of which up to 98,080 were nonzero at the end. After the first run, only the processors had the optimizing compiler.
+
+**Result.** No acknowledged event was lost, repeated, reordered or scored wrongly. One defect, which stopped Java producers after a resize, was found and fixed.
+
+| Run | Results | Micro-batches dispatched early: used, repeated | Faults |
+| --- | --- | --- | --- |
+| 1, 51fda9ce | 404,707, and 129,431 after a restore | 8,006, 3,617 | Stalled sources, a source cut off from the controllers, a backup, a source's old disk; after the restore, a paused sink |
+| 2, f9aa5163 | 2,020,675 | 15,956, 14,831 | Cut off: a source from the controllers, one from the sinks, a training sink from all nodes, a zone. The training pair killed, all nodes stalled, a zone wiped, a backup, a sink wiped while all nodes were killed, old disks of a training sink and a controller. A source and a pair added; a source and the first pair removed. **Failed** there, see below |
+| 3, 24b01268, with the fix | 1,322,770, and 126,437 after a restore | 13,837, 8,605 | Stalled sources and sinks, the first source replaced, a source cut off from the controllers, a zone wiped, all nodes killed, old disks of a training sink and a controller, a zone cut off, the training pair paused, a backup; after the restore, a paused source |
+
+Before its restore, run 3 had 284,560 acknowledged requests, 1,772 fenced producer instances, 343 refused commits of fenced shard readers, 2.9 million filtered results, 19 job updates, 7 rollbacks and 12 freezes.
+The share of repeated dispatches is high on purpose: a fenced instance keeps sending, so commits reject parts of runs.
+
+| Promise | Check |
+| --- | --- |
+| P1, P2, P10 | Each opening of a producer id is between the acknowledged and the sent sequence, and equals that of the fenced instance's exception. An event's id and values depend on its instance, so a rejected row that was dispatched early cannot pass for its successor |
+| P2, filters and shards | Each subscriber gets exactly its matches between its first and last offset, with the bits of `consume`. It starts at its token or at the last commit. A commit that starts after the next reader has opened a shard fails, and so do that reader's polls |
+| P3 | Producer order, and a later micro-batch than every earlier acknowledgement, over all 220 producers |
+| P4, P6 | SGD, job conversion, rollback and freeze, written from the manual, give each version and probability; the worst error was 2.4e-15. Each change applies at the offset that it reported. `replay` gives the bits; it was not run after the restore of run 3 |
+| P5, P8, P10 | Acknowledgements and output continue during each fault that the cluster must tolerate |
+| P11 | The backup's results, producer sequences and the positions of all 129 filters and shards belong to one offset, and training continues from its table |
+
+The checker detected 23 doctored copies of the first record. New kinds are an event of another instance, a wrong sequence in a fencing, an acknowledged rejection, a result in another shard, a missing and a repeated match,
+a commit by a fenced reader, a start before and after the commit, a wrong or late job update, a rollback to another version, a smaller table, and a wrong restored sequence and position.
+
+| Symptom | Cause | Fix and test |
+| --- | --- | --- |
+| After the removal of the first source, Java producers threw `IndexOutOfBoundsException` at every tick, and their events were never acknowledged | A producer that opens on shared connections gets source indexes with gaps, but its hedge policy had one peer per current source. The exception also ended the tick of that connection's later producers | The policy covers the highest index. `SharedConnectionsTest.aProducerOpensOnSharedConnectionsAfterTheRemovalOfTheFirstSource` fails without that. Python's producers share nothing, and start without gaps |
+
+Run 2 therefore has no clean end. Its record passed the same checks, called from a separate script that omits those of the last offsets; its backup was not restored.
+
+Two more runs were abandoned unchecked for lack of CPU time: a hashed one after four faults, and a dense one under `handoff` in its first. In the first, the recorder probably waited for all nodes to be healthy
+at the same moment, which took two minutes; it now waits for each in turn. One doctored copy was wrong at first: a rollback to the version before a job update gives the same model as one to the version after it.
+The backup of run 2 took about 150 s for 24 MB, and the cause was not isolated.
+
+Not checked: **early dispatch under `handoff`, and any dense job**, because hashed jobs always use `lookahead`. Nor power loss, a full backlog or disk (P7, P9), a rolling upgrade, `skip-lost`, `consume --shard`, Kafka,
+optimizers other than `sgd`, a client that runs through a restore, and full load.
