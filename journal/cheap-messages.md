@@ -5,7 +5,7 @@
 Release 0.4.0 (b5c4f279) took 4.1 CPU seconds per million events at 1.5 million events/s and 2.8 at 6 million, and arithmetic was 13% of that.
 The goal was 40% less at both rates, and 1.6 times the highest rate. A skeleton of the same path in Java suggests a floor of about 1.15.
 
-**The nodes now take 0.62 and 0.68 of that time, so both required ratios of 0.6 are missed.**
+**The nodes took 0.62 and 0.68 of that time, so both required ratios of 0.6 are missed.** [A later build](#with-early-dispatch) has 0.66 at 1.5 million.
 
 | Figure | 0.4.0 | Required | Goal | Measured | Outcome |
 | --- | --- | --- | --- | --- | --- |
@@ -48,6 +48,21 @@ The ratios of the medians are 0.62 and 0.68. At 6 million/s the steal favoured t
 
 **What did not improve.** The latency at 6 million/s is no lower. Against 0.4.0's first two runs, the median commit fell from 5.6 and 7.7 ms to 2.9 to 3.5, but the queue rose from 3.2 to 4.8, and storing from 5.8 and 6.6 to 6.8 to 7.7.
 That fits the [larger runs](source-path.md#per-run). A whole measurement also took 123 to 130 s instead of 104 to 116, with the same 65 s of load. The processors' [more expensive start](processor-kernels.md#what-it-costs) is the likely cause; the start was not timed alone.
+
+### With early dispatch
+
+The same command at 1.5 million/s, after the work on dispatch, many clients and large models. Two sources do not dispatch early. The builds alternated, and no event was refused.
+
+| Build | Controllers | Processors | Sinks | Sources | Nodes | Ratio | `bench` | p50, ms | p99.9, ms | Worst, ms | Gap, ms | Steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.4.0 | 504 | 1,142 | 921 | 1,410 | 3,978 | | 953 | 17.0 | 28 | 34 | 17 | 0.01 |
+| 24b01268 | 272 | 756 | 631 | 1,113 | 2,772 | 0.697 | 904 | 16.4 | 55 | 76 | **61** | 0.00 |
+| 0.4.0 | 542 | 1,179 | 987 | 1,493 | 4,200 | | 999 | 17.7 | 29 | 34 | 17 | 0.01 |
+| 24b01268 | 272 | 759 | 630 | 1,078 | 2,738 | 0.652 | 910 | 16.4 | 28 | 32 | 20 | 0.01 |
+| 0.4.0 | 670 | 1,425 | 1,193 | 1,755 | 5,043 | | 1,145 | 19.6 | 33 | 42 | 18 | 0.01 |
+| 24b01268 | 328 | 901 | 785 | 1,322 | 3,336 | 0.662 | 1,079 | 18.6 | 33 | 44 | 19 | 0.01 |
+
+**The ratio of the medians is now 0.66 instead of 0.62.** The two new builds were not compared on one machine, so that is not a measured regression. In the run with the gap of 61 ms, the p99.9 of `store` was 26 ms instead of 7, which suggests the disk.
 
 ### Label share 1.0
 

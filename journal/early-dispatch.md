@@ -56,7 +56,7 @@ Each row is one run of 44745b6d, with the named parts switched off, at a steal o
 Shorter runs gain 14 ms without stalls, and almost nothing once all nodes stall. Early dispatch gains 2 ms without stalls, and 22 to 25 ms with them.
 The holders repeated 1.8% of the micro-batches after a mismatch, with requests that fill a part of a micro-batch. With a few events per request that share will be higher, and was not measured.
 
-0.4.0 was not run at label share 1.0. A run with 30 ms and no early dispatch was meant to stand for it, but was overloaded by a steal of 5 cores: its medians were 1 to 7 s, and 82 ms in the last phase.
+A run at label share 1.0 with 30 ms and no early dispatch was overloaded by a steal of 5 cores: its medians were 1 to 7 s, and 82 ms in the last phase.
 
 **The costs.** Early dispatch adds 5% to the CPU time, nearly all at the processors, which wake three times for a run instead of once. The sinks send 13 more bytes per event and the sources 6 fewer.
 An acknowledgement waits for the encoding, so the median of `store` rose from 2.8 to 5.4 ms, while `train` and `process` together fell from 6.1 to 1.4. Under `lookahead` at label share 1.0 the sources send 417 bytes per event instead of 278.
@@ -73,13 +73,21 @@ An acknowledgement waits for the encoding, so the median of `store` rose from 2.
 | | | f9aa5163 | 14.9 / 28 | 17.9 / 31 | 23.5 / 124 | 45.4 / 153 | 6,529 | 3,118 | 0.02 |
 | | 3 | 0.4.0 | 36.8 / 64 | 52.5 / 138 | 64.5 / 185 | 85.0 / 214 | 6,547 | 10,019 | 0.03 |
 | | | f9aa5163 | 15.0 / 29 | 17.8 / 34 | 23.0 / 114 | 39.7 / 142 | 6,535 | 2,850 | 0.02 |
+| 1.0 | 1 | 0.4.0 | 38.8 / 63 | 54.3 / 136 | 68.5 / 173 | 86.3 / 193 | 7,706 | 19,642 | 0.07 |
+| | | 24b01268 | 18.3 / 38 | 22.3 / 39 | 36.6 / 140 | 58.7 / 174 | 8,314 | 12,891 | 0.03 |
+| | 2 | 0.4.0 | 43.8 / 73 | 56.3 / 126 | 69.2 / 179 | 96.0 / 206 | 7,843 | 15,608 | 0.58 |
+| | | 24b01268 | 26.0 / 83 | 23.5 / 40 | 53.1 / 151 | 73.2 / 193 | 8,517 | 12,235 | 0.87 |
+| | 3 | 0.4.0 | 37.8 / 61 | 53.4 / 134 | 66.4 / 164 | 92.0 / 216 | 7,737 | 15,457 | 0.10 |
+| | | 24b01268 | 25.2 / 110 | 24.7 / 40 | 47.4 / 151 | 92.4 / 218 | 9,123 | 10,742 | 0.14 |
 
 | Ratio of the medians | None | Four sources | Every source | All nodes |
 | --- | --- | --- | --- | --- |
 | Required | 0.65 / 0.8 | 0.6 / 0.6 | 0.7 / 0.7 | 0.7 / 0.7 |
 | Label share 0.02 | 0.41 / 0.45 | 0.34 / 0.23 | 0.36 / 0.66 | 0.53 / **0.72** |
+| Label share 1.0 | 0.65 / **1.32** | 0.43 / 0.30 | 0.69 / **0.87** | **0.79** / **0.93** |
 
-The last tail misses its ratio; seed by seed it is 0.93, 0.74 and 0.66. **In this layout the nodes need as much CPU time as under 0.4.0**, with three times as many runs.
+At label share 0.02 only the last tail misses its ratio; seed by seed it is 0.93, 0.74 and 0.66. **The nodes need as much CPU time as under 0.4.0** there, and 10% more at label share 1.0, where both builds chose `handoff`.
+At 1.0 the new build varies much more than the old one. The host seems to have slowed for the third seed: [the runs that followed each](cheap-messages.md#with-early-dispatch) needed a fifth more CPU time in both builds. These misses were not profiled.
 
 ## What the tail consists of
 
