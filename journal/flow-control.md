@@ -91,7 +91,7 @@ So 180 ms is a tuned value. At 200 ms, a trace showed the order alternating betw
 ## Tests
 
 With the patch, `BacklogDrainTest` passes, and so do `FloodTest`, `ScaledOverloadTest`, `OverloadTest`, `CongestionTest`, `SmallBacklogTest`, `ProcessorOutageTest` and `NoisyClusterTest`, unchanged.
-So do 15 other classes of the simulation, among them `EarlyDispatchTest`, `SlowSourceTest` and `SteadyLoadTest`. `SimulationTest` did not finish in the time available.
+So do 16 other classes of the simulation, among them `EarlyDispatchTest`, `SlowSourceTest` and `SteadyLoadTest`. `SimulationTest` did not finish in the time available.
 
 **`FaultMatrixTest` fails in 2 of its 27 cases of a source:** `SLOW_OUTPUT` with two sources has 213 and 296 ms, against a limit of 200. Its other cases did not finish.
 The window of two sources is 80 ms, so it probably fills before the producers hedge, and 4 then reports throttling for too long. With 20 ms instead of 200 in that rule, one case still had 230 ms.
