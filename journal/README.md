@@ -72,7 +72,6 @@ Each entry records one decision: the problem, the options with their measurement
 - [Client failover](client-failover.md)
 - [Timeouts that feed an overload](overload.md)
 - [A quiet producer beside a flood](fairness.md)
-- [Early dispatch under throttling](flow-control.md)
 - [Early dispatch under throttling (a patch, not applied)](flow-control.md)
 - [Ten minutes without scoring](outage-capacity.md)
 - [An overload leaves the subscriber behind (partly fixed)](lagging-subscriber.md)
