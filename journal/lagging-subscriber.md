@@ -37,7 +37,7 @@ One run each on an otherwise idle 32-core machine, with `freight` rows, label sh
 
 **So P9 is still missed with two sinks.** The commits keep the highest rate, and the subscriber gets half of it. A quiet producer's results wait behind that lag: 10 s in the first row and 1.8 s in the second (P7). Four sources were not run.
 
-At 9.1 million events/s, the payload and the results need all of this disk's 2 GB/s. The rate of a read-ahead can grow only while the disk's latency is below the time that it covers, so that is now 400 ms. **That was not measured.**
+At 9.1 million events/s, the payload and the results need all of this disk's 2 GB/s. The rate of a read-ahead can grow only while the disk's latency is below the time that it covers, so that is now 400 ms. [That did not remove the lag](#with-the-read-ahead-of-400-ms).
 The other suspect is the subscriber's threads, which compete with the flood for cores. `experiments/event-path/diagnose` tells the two apart.
 If neither is enough, the sinks must lower the credit while a connected subscriber falls behind for lack of their own disk's bandwidth.
 
@@ -52,10 +52,26 @@ With `diagnose`, 2 sources and 2 sinks:
 | TLS at 6 million/s | 80 | 0.2 | See below |
 | 11 million/s offered, with the two windows alternating | 200 | 0.2 | Timed out after 105 s, without figures. So the larger window was not kept |
 
+### With the read-ahead of 400 ms
+
+One run of `diagnose --warm-up-rate 8000000 --rate 9600000 --duration 16` at dd03dbfa, with 400 processors and a steal of 0.12. No event was refused, and no result wrong. Rates are in million events/s.
+
+| Second | -6 | -4 | -2 | 0 | 2 | 4 | 6 | 8 | 10 | 12 | 14 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Committed | 8.4 | 8.1 | 8.3 | 7.6 | 8.1 | 8.9 | 8.1 | 8.6 | 8.6 | 8.6 | 8.9 |
+| Received | 6.6 | 6.1 | 6.5 | 3.5 | 5.6 | 4.9 | 6.8 | 5.9 | 4.7 | 4.2 | 4.9 |
+| A sink's reads, MB/s | 2 | 25 | 64 | 35 | 57 | 54 | 73 | 69 | 49 | 44 | 56 |
+
+**P9 is still missed.** The subscriber got 5.1 million/s and ended 12.8 s late, and it already lagged at the warm-up's 8 million. Scoring kept up with the commits.
+No I/O thread of the client took over 0.2 cores, and 7 cores were idle or waited for the disk, so the subscriber's threads are not the limit. The median of `store` was 41 ms instead of about 7, which points to the disk. A sink's role thread took up to 0.8 cores.
+
 ## TLS
 
 The run with TLS was 2 s late at the end of its warm-up of 26 s, drained that at 7.0 to 7.8 million/s, and then had at most 98 ms. So the lateness is the backlog of a cold start, and a short warm-up leaves too little spare capacity to drain it.
 Encryption took 9% of a source, and nothing else in its profile differed from plaintext. The pause of 90 ms at 1.5 million/s was not examined; its stage, `store`, suggests the disk.
+
+Two later runs of `measure --tls --duration 25` at dd03dbfa had 400 processors and 40 s of warm-up. At 6 million/s and a steal of 0.11, the median was 36 ms, the p99.9 65, the gap 27, and the nodes' CPU time 2,247 ns per event.
+The run at 1.5 million/s was stopped by a timeout before its report. Its last 16 s had a worst latency of 34 ms and a gap of 17.
 
 ## CPU time
 
