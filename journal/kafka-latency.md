@@ -108,3 +108,14 @@ One process with 8 threads on the same machine, undisturbed, with `--share 0.02`
 
 It used 2.6 of its 8 threads' cores. From the code, each poll of 1,000 records is followed by two sequential remote checks, and the Zipf keys load the threads unevenly.
 A comparison with `max.poll.records=10000` ran out of memory on a shared machine, so the default is unchanged. `--share 1` was not timed warm.
+
+## 500,000 events/s
+
+Commit 5c66b0a3 on an otherwise idle 32-core machine, with four brokers and the script's defaults. One run of 20 s each, as p50 / p99.9 in ms. Each of the 15,250,000 results arrived once, and was right.
+
+| Exports | Steal, cores | Scored | `read_uncommitted` | `read_committed` | An export's transactions |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 2.6 to 6.3 | 58 / 176 | 9,830 / 10,420 | **10,289 / 11,272** | 820 of writing and 158 of committing |
+| 3 | 0.3 to 2.9 | 37 / 161 | 62 / 190 | 67 / **212** | 8 and 9 |
+
+One export fell behind in the warm-up and did not catch up. The runs differ in steal too, so that does not isolate the number of exports. Neither run was profiled, and no higher rate was run.
