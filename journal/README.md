@@ -26,6 +26,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [A lower priority for processors that share cores](processor-priority.md)
 - [A source's work per request and per run](source-path.md)
 - [Producers leave slow sources](source-weights.md)
+- [Leaving a failed source in time](source-failover.md)
 - [Small requests from 10,000 producers](small-requests.md)
 - [The latency of one event on an idle cluster](idle-latency.md)
 - [Who dispatches, and who scores](dispatch.md). Superseded by [early-dispatch.md](early-dispatch.md)
@@ -39,7 +40,8 @@ Each entry records one decision: the problem, the options with their measurement
 - [An optimizer that keeps learning at any scale](adaptive-optimizer.md)
 - [Hashed columns and crosses](hashed-columns.md)
 - [Large models](large-models.md)
-- [What job init derives](derived-job.md)
+- [Challengers](challengers.md)
+- [What job init derives](derived-job.md). Superseded by [default-quality.md](default-quality.md)
 - [A derived job that beats a constant](default-quality.md)
 - [Text columns as features](categories.md)
 - [Exact matching of categories](exact-categories.md)
@@ -50,11 +52,13 @@ Each entry records one decision: the problem, the options with their measurement
 ## Messages and threads
 
 - [A cheaper event path](cheap-messages.md)
+- [What limits one machine](highest-rate.md)
+- [The figures of 0.5.0 on one machine](final-figures.md)
 - [The role's own loop, and what a message costs](role-loop.md)
 - [Fewer messages that carry no events](control-traffic.md)
 - [Two calls per producer, and heartbeats on demand](on-demand-heartbeats.md)
 - [Connections, and what a source's fault costs](connections.md)
-- [The latency tail across machines](link-stalls.md)
+- [The latency tail across machines](link-stalls.md). Superseded by [client-failover.md](client-failover.md)
 - [Every address is dialed, and the last ones outlast DNS](host-names.md)
 - [A node never waits for its log](log-queue.md)
 - [Sources and sinks keep ZGC](collectors.md)
@@ -68,11 +72,11 @@ Each entry records one decision: the problem, the options with their measurement
 
 - [When to send work twice](hedging.md)
 - [Hedges that fill a link which has just saturated](hedge-bursts.md)
-- [Keeping 200 ms through the loss of a source, sink or leader](fast-failover.md)
+- [Keeping 200 ms through the loss of a source, sink or leader](fast-failover.md). Superseded by [two-sinks.md](two-sinks.md)
 - [Client failover](client-failover.md)
 - [Timeouts that feed an overload](overload.md)
 - [A quiet producer beside a flood](fairness.md)
-- [Early dispatch under throttling (a patch, not applied)](flow-control.md)
+- [Early dispatch under throttling](flow-control.md)
 - [Ten minutes without scoring](outage-capacity.md)
 - [An overload leaves the subscriber behind (partly fixed)](lagging-subscriber.md)
 - [A client beyond a limit is refused when it opens](client-limits.md)
@@ -82,8 +86,8 @@ Each entry records one decision: the problem, the options with their measurement
 
 - [A Raft core without I/O, in place of Ratis](consensus-core.md)
 - [Starting a controller with fewer witnesses](controller-start.md)
-- [Replacing a slow leader](slow-leader.md)
-- [The cost of a commit](commit-cost.md)
+- [Replacing a slow leader](slow-leader.md). Superseded by [consensus-core.md](consensus-core.md)
+- [The cost of a commit](commit-cost.md). Superseded by [consensus-core.md](consensus-core.md)
 - [Forming a cluster needs a marker](cluster-format.md)
 - [Declaring a controller lost](declare-lost.md)
 - [The record log](record-log.md)
@@ -126,8 +130,8 @@ Each entry records one decision: the problem, the options with their measurement
 - [Losses in the Kafka connector](kafka-loss-detection.md)
 - [What an import cannot know, and its guards](kafka-import-limits.md)
 - [An export's bindings are stored, and only explicit commands change them](export-bindings.md)
-- [The export's subscription, and restores](export-recovery.md)
-- [The label join](kafka-join.md)
+- [The export's subscription, and restores](export-recovery.md). Superseded by [export-bindings.md](export-bindings.md)
+- [The label join](kafka-join.md). Superseded by [kafka-join-unique-ids.md](kafka-join-unique-ids.md)
 - [The join requires unique ids](kafka-join-unique-ids.md)
 - [The join reports what Kafka has lost, instead of guessing](kafka-join-lost-outcomes.md)
 - [Repeated ids in the label join](kafka-join-repeated-ids.md). Superseded by [kafka-join-unique-ids.md](kafka-join-unique-ids.md)
@@ -153,6 +157,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [The benchmark's checker and the fault suite](fault-suite.md)
 - [A pool of rows and an independent reference](load-generator.md)
 - [The independent check](independent-check.md)
+- [The check of 0.5.0, on disks that lose unsynced writes](power-loss-check.md)
 - [Concurrent tests with small heaps](test-suite.md)
 - [Concurrent test groups](concurrent-test-groups.md)
 - [Library review](library-review.md)
@@ -169,7 +174,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [The cost of the correctness fixes](cost-of-fixes.md)
 - [From the first cluster to the disk's limit](throughput.md). Superseded by [one-machine.md](one-machine.md)
 - [400 processors on 400 machines](fleet.md). Superseded by [scale.md](scale.md)
-- [Earlier benchmarks](earlier-benchmarks.md)
+- [The benchmarks of 0.2.0 to 0.4.0](earlier-benchmarks.md)
 - [The baseline: v0.1.0](baseline.md)
 
 ## Bugs

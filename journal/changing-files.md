@@ -1,5 +1,7 @@
 # Files that change under produce and consume
 
+> Superseded, wholly or in part, by [consume-rotates-its-own-files.md](consume-rotates-its-own-files.md).
+
 ## Problem
 
 In 0.2.0, `produce` took a file with a changed committed row for another file: 3,000 rows became 5,000

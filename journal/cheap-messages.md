@@ -136,6 +136,7 @@ TCP took 17% of it, wake-ups 8%, and copies and checksums 11%. The sinks' disk t
 
 ## What remains
 
+[A later entry](highest-rate.md) follows these up.
 The figures for roles come from the runs above. The others come from the profiles of the linked entries, which were taken on a shared machine before the last changes.
 
 - **Sources** are 47% of the nodes' time at 6 million/s, and fell least: to 0.79, against 0.65 for processors, 0.66 for sinks and 0.38 for controllers. [Their workers](source-path.md#what-limits-one-source), which encode the pieces and write them to the sockets, take about half of it.

@@ -1,5 +1,7 @@
 # The cost of a commit
 
+> Superseded, wholly or in part, by [consensus-core.md](consensus-core.md).
+
 ## Problem
 
 The controllers of 0.2.0 used 3.1 cores for 250 proposals a second. A profile at 100,000 events/s had

@@ -3,7 +3,7 @@
 ## Problem
 
 `.ci/run` took 41 minutes on 32 cores. Surefire distributes only top-level classes, so 115 Kafka tests ran in one JVM, and
-Maven ran the modules in sequence, in four JVMs each. The goal was 15 minutes. **It is missed: a run took 22 minutes, and [now takes 27](#after-the-cheaper-event-path).**
+Maven ran the modules in sequence, in four JVMs each. The goal was 15 minutes. **It is missed: a run took 22 minutes, later 27, and [now takes 19](#why-a-run-takes-19-minutes).**
 
 ## Decision
 
@@ -88,3 +88,21 @@ The optimizing compiler still takes 31 to 48% of the CPU time of a simulation cl
 | A cheaper idle node | Its profile is flat too. An idle cluster of quick-starting nodes takes 0.25 to 0.6 cores |
 
 **A wrong guess:** that the starts of clusters dominate. A quick-starting cluster takes 33 CPU seconds, so 80 starts would be 7% of 20 minutes on 32 cores. A class-data archive could save a part of that, but needs jars at the start of the class path.
+
+## Why a run takes 19 minutes
+
+One run of 4,210 tests on 32 idle cores, shortly before release 0.5.0, took 1,144 s.
+
+| Phase | Seconds | Test JVMs | Sum of the classes' seconds | Share of the time in which those JVMs ran a class |
+| --- | --- | --- | --- | --- |
+| Tools and both builds | 50 | | | |
+| Tests of nodes | 997 | 4 | 3,803 | 95% |
+| Tests of commands, beside them | 980 | 9 | 8,558 | 97% |
+| Simulation, beside them | 974 | 8 | 5,265 | 68% |
+| Other modules, beside them | 844 | 4 for each module | 1,692 | |
+| Python, beside them | 514 | 4 workers | | |
+| Timed tests, alone | 94 | 1 | 68 | 72% |
+
+Three groups end within 23 s of each other, and the two with real clusters have no idle tail. So no order of the classes and no split of one can save more than 50 s.
+Even without the builds and the timed tests, the run would take 16.6 minutes. More JVMs do not help on [saturated cores](#why-it-is-not-faster).
+Reaching 15 minutes needs a quarter less work in the tests with real processes, which means fewer tests or [shared clusters](#not-tried). Neither was done for the release.

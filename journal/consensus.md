@@ -1,5 +1,7 @@
 # Consensus: Ratis with an admission floor
 
+> Superseded, wholly or in part, by [consensus-core.md](consensus-core.md).
+
 [An own Raft core](consensus-core.md) has since replaced Ratis. The admission floor remains.
 
 Every acknowledgement waits for one Raft commit, so the controllers must commit in a few

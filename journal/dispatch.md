@@ -1,5 +1,7 @@
 # Who dispatches, and who scores
 
+> Superseded, wholly or in part, by [early-dispatch.md](early-dispatch.md).
+
 The starting design had sources push pieces as soon as a micro-batch was sealed, sinks pull again on
 a timeout, and left open whether both sinks drive the processors. Three choices changed that. They
 were made by reasoning, before any code; the other options were not built, so they have no numbers.

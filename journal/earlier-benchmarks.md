@@ -1,9 +1,153 @@
 # Earlier benchmarks
 
-The figures of release 0.2.0, with `gaussian` rows, and of the first packed data path (4f7202e) where a
-row names `freight` or packed rows. [docs/benchmarks.md](../docs/benchmarks.md) has the current ones.
+The figures of releases before 0.5.0, whose commits are in [releases.md](releases.md). [docs/benchmarks.md](../docs/benchmarks.md) has the current ones.
+Those of 0.4.0 and 0.3.0 follow [its method](../docs/benchmarks.md#method) and its defaults.
 
-## Method
+## 0.4.0
+
+### Long loads
+
+One run each, with 2 processors of every group failing for a third of it:
+
+| Data | Million events/s | Label share | Seconds | Fault | p50, ms | p99.9, ms | Worst, ms | Gap, ms | CPU |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `freight` | 6 | 0.02 | 600 | kill | 25 | 66 | 155 | **72** | 2.6 |
+| `freight` | 6 | 1.0 | 180 | pause | 29 | 165 | 225 | **52** | 2.7 |
+| `gaussian` | 3 | 0.02 | 45 | pause | 35 | **304** | 325 | **57** | 5.0 |
+
+```sh
+ecstream bench --processors 400 --rate 6000000 --warm-up 40 --duration 600 --fault kill
+```
+
+[The journal](one-machine.md) has every run of that release, and its profiles.
+
+### Faults of single nodes
+
+After a power loss of every node, output resumed in 12.7 s with no result lost or repeated ([the journal](fault-matrix.md)).
+
+**On one machine**, with 40 processors and two sources, `experiments/one-machine/fault-matrix.sh` gives each role four faults: pauses of 100 ms and of 2 s, stops of 50 ms in every 100, and a kill with a restart.
+A cell has their worst latency and, in parentheses, their longest gap, in ms. Each row is one run of 115 s, with steal up to 0.14 and no refusal.
+
+| Million events/s | Label share | No fault | A sink | The leading controller | A following one | A source |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1.5 | 0.02 | 49 (20) | 121 (102) | 101 (44) | 56 (23) | 135 (77) |
+| 1.5 | 1.0 | 39 (23) | 190 (159) | 71 (41) | 47 (19) | 133 (57) |
+| 3 | 0.02 | 42 (16) | 98 (75) | 69 (40) | 49 (25) | 138 (63) |
+
+**The leading controller** was measured on a noisier fleet, with three sources and one run per label share. Without a fault, the worst latencies were 239 and 479 ms, and the longest
+output gaps 60 and 78 ms. In the first second of 26 faults of the [eight kinds](../docs/benchmarks.md#faults), the gap was 26 to 77 ms. The latency stayed within 200 ms in 21 of them, and reached 609 ms in an overload that had begun earlier.
+[Its journal](consensus-core.md) has every kind of fault.
+
+**Processor faults sometimes exceed the 50 ms of P5.** They did not on one machine with 20 processors: in 30 kills and restarts of 2 processors of every group, the gap was 10 to 21 ms after a kill and 13 to 28 after a restart
+([command](fault-matrix.md#one-machine)). On separate machines, it was 23 to 62 ms after a kill and 29 to 55 after a restart,
+against 36 without a fault; the kills came faster than the restarts, so more than 2 were briefly down. On a virtual machine of 8 cores, 21 minutes of `ecstream chaos --seed 1` exceeded the limit twice, with 54 and 68 ms.
+
+### Against Kafka plus Flink
+
+Two alternating rounds of `bench/peers/compare.sh`, with 8 s per rate, synced writes and no fault.
+[The peer](../bench/peers/flink/README.md) uses lz4 on columnar records. Its "burst" is 3 s in which Kafka
+rolls no log segment, which it cannot sustain.
+
+| Million events/s | Peer: p99.9, ms | Its burst | ecstream | Peer: CPU | ecstream |
+| --- | --- | --- | --- | --- | --- |
+| 1.5 | 166, 192 | | | 4.5, 4.5 | |
+| 2 | 209, 222 | | | 3.3, 3.2 | |
+| 2.5 | 182, 233 | | | 2.6, 2.7 | |
+| 3 | | 261, 169 | | | |
+| 4.5 | | | 50, 53 | | 3.0, 2.9 |
+| 6 | | | 69, 113 | | 2.9, 2.8 |
+| 7 | | | 982, 332 | | 2.7, 2.6 |
+
+The peer's highest rate within 200 ms was 2.5 million events/s in one round and 1.5 million in the other. ecstream held 6 million in both,
+which is 2.4 and 4 times as much, and twice the peer's burst. Steal was at most 0.2.
+
+## 0.3.0
+
+### Against earlier releases
+
+3 million events/s for 12 s, with `--warm-up 30 --fault pause`, each run on a new cluster. Earlier releases send every
+row as float64, so their data does not matter.
+
+| Release | p50, ms | p99.9, ms | Gap, ms | CPU |
+| --- | --- | --- | --- | --- |
+| 0.1.0 | overloaded | refusals in each run | 1,707; 5,929; 1,767 | |
+| 0.2.0 | 44; 49; 2,517 | 82; 144; refusals | 29; 33; 43 | 5.1; 5.2; 5.7 |
+| 0.3.0, `gaussian` | 59; 59; 64 | 118; 92; 137 | 30; 31; 43 | 5.4; 5.3; 5.4 |
+| 0.3.0, `freight` | 41; 41; 39 | 68; 60; 66 | 33; 23; 28 | 3.2; 3.3; 3.2 |
+
+The gain comes from packing. Rows that do not pack need as much CPU as under 0.2.0, and their median is about 13 ms longer.
+
+### Codes side by side
+
+40 processors, and runs of 9 s with `--fault pause`: 2 processors of every group, or 1 under 8+0.
+
+| | Coded | Replicated | Uncoded, with replay | One process |
+| --- | --- | --- | --- | --- |
+| Options | `--code 8+2` | `--code 1+2 --processors 39` | `--code 8+0 --fault-count 1` | `--single-process` |
+| p50, ms | 36, 33, 34 | 31, 32, 31 | 32, 34, 32 | 0.5, 0.5, 0.6 |
+| p99.9, ms | 57, 53, 54 | 52, 49, 49 | 66, 64, 61 | 3.8, 1.6, 2.1 |
+| Gap at the pause, ms | 24, 25, 30 | 19, 18, 23 | 41, 33, 39 | tolerates no fault |
+| CPU | 4.9, 4.3, 4.5 | 4.4, 4.4, 4.4 | 3.6, 3.8, 3.5 | 0.3, with the generator |
+| Bytes between nodes per event | 283 | 382 | 216 | 0 |
+
+- **Against replication, coding wins only bytes:** 26% fewer. On packed rows it needs as much CPU, and is about 5 ms slower.
+- **Against uncoded replay**, it costs 31% more bytes and 25% more CPU, and shortens the gap by about 11 ms.
+- **One process** holds 10 million events/s, with a p99.9 of 5, 5 and 7 ms over 3 s. It has no network, no disk and
+  no redundancy.
+
+### Plans
+
+1.5 million `freight` events/s on separate virtual machines, with 40 processors, 2 sources
+and a round trip of 2 ms. One run of 8 s each:
+
+| `--set plan=` | p99.9 in ms at label share 0.02 | At 1.0 | Busiest sink's input at 1.0 |
+| --- | --- | --- | --- |
+| `lookahead` | 113 | 611 | 154 MB/s |
+| `handoff` | 91 | 83 | 51 MB/s |
+
+Keep `auto`, which uses `lookahead` for the first and `handoff` for the second. `coded` waits for a round
+trip per update, and delivered 6,000 events/s. [The journal](handoff.md) also has a round trip of 12 ms.
+
+### Overload
+
+`experiments/overload/measure` confines a cluster of 10 processors to 4 cores. One run, with 8 to 10 s per rate:
+
+| Offered, million events/s | 0.6 | 0.7 | 0.8 | 0.9 | 1.6 | 8 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Delivered | 0.60 | 0.68 | 0.62 | 0.77 | 0.76 | 0.84 |
+
+The rates are offered to the client library, and requests that meet its full window are discarded. Latency was
+within 200 ms again 5 s after the load fell to 0.3 million. Beside a flood of 8 million, a producer of 100
+events/s was never refused and waited at most 168 ms, while the flood got 0.56 million. Other runs reached 372 ms
+in a flood's first seconds. If the capacity falls suddenly below a steady load, a quiet producer
+[waits longer](fairness.md#limits), for a few seconds.
+
+### Clients and commands
+
+20 processors. A command's rate includes the start of its JVM. [Kafka](../docs/reference/kafka.md#speed) has its own table.
+
+| Million events/s | `freight` | `gaussian` |
+| --- | --- | --- |
+| `produce` of 16 million rows (8 million `gaussian`) to a new cluster | 1.1 | 0.89 |
+| The same, to a warm cluster | 1.7 | |
+| The same, from gzip | 0.68 | |
+| Python `send` from arrays; from a frame | 1.47; 1.37 | 1.45; 1.29 |
+| Python `poll` | 2.7 | 5.1 |
+
+| Operation | Time |
+| --- | --- |
+| One event on a new, idle cluster, median | 14 to 16 ms at first, 12 ms after 200 events |
+| Latency above 200 ms when 1.5 million events/s begin as `cluster start` of 400 processors returns | the first 2.8 s, with some refusals |
+| `cluster start` of 20 processors; of 400 | 6.0 s; 33 to 46 s |
+| `--version`; `subscription list` | 0.4 s; 0.6 s |
+| `produce` of 100 rows | 0.9 s |
+| `run` of 100 and of 336,776 flights | 0.6 to 0.7 s and 1.7 to 1.8 s |
+
+## 0.2.0
+
+With `gaussian` rows. A row that names `freight` or packed rows is from the first packed data path (4f7202e).
+
+### Method
 
 - **Latency** runs from an event's scheduled send time to its result at the subscriber. A refused
   event is infinitely late. A **gap** is the longest pause of the output.
@@ -24,7 +168,7 @@ ecstream bench --processors 40 --rate 1500000 --warm-up 10 --duration 5 --fault 
 
 The tables give the options that differ. Most series reuse one cluster, through `--config`.
 
-## Packed rows on one machine
+### Packed rows on one machine
 
 400 processors, 3 million events/s, and 80 processors killed during a run of 10 to 12 s, after a warm-up.
 The `gaussian` runs alternated with the build before packing (e0dfd5c).
@@ -39,11 +183,11 @@ The `gaussian` runs alternated with the build before packing (e0dfd5c).
 Without one, single runs of 8 s gave a p99.9 of 77 ms at 2.25 million `gaussian` events/s and 177 ms at
 3 million; and of 66 ms at 3 million `freight` events/s and 1,064 ms at 4.5 million, of which 4.3 were delivered.
 
-## Main job
+### Main job
 
 400 processors, 8+2, synced to disk twice, with 2 processors of every group failing mid-run.
 
-### Ten minutes at 3 million events/s
+#### Ten minutes at 3 million events/s
 
 ```sh
 ecstream bench --processors 400 --rate 3000000 --duration 600 --label-share 0.02 \
@@ -65,7 +209,7 @@ machine with occasional compile jobs. The plot shows the second.
 
 ![Median and maximum latency over ten minutes, through a pause of 80 processors](latency-timeline.png)
 
-### Latency against rate
+#### Latency against rate
 
 ![Median and p99.9 latency from 0.5 to 3 million events per second](latency-rates.png)
 
@@ -90,7 +234,7 @@ durable**, the cores are the limit. p99.9 in ms, with `--directory /dev/shm --fa
 | 4 | 1.0 | 69 (at `ec6aad5`), 129 | refusals |
 | 5 | 0.02 | 190 (at `ec6aad5`) | refusals |
 
-### Against 0.1.0
+#### Against 0.1.0
 
 The releases alternate, each run on a new cluster, at label share 0.02:
 
@@ -106,7 +250,7 @@ The releases alternate, each run on a new cluster, at label share 0.02:
 So 3 million events/s leaves little slack: after a ramp of only 8 s, two of three runs missed 200 ms,
 with the delay before the acknowledgement.
 
-### What these figures need
+#### What these figures need
 
 - **Warm JVMs.** 3 million events/s within 5 s of a cluster's start gave latencies of 2 to 5 s, for
   18 s or more. The default warm-up is 40 s at that rate.
@@ -117,7 +261,7 @@ with the delay before the acknowledgement.
   One of two 30-minute `chaos` runs on 8 cores failed on
   a gap of 53 ms at such a kill, and on nothing else.
 
-## Faults
+### Faults
 
 At 1.5 million events/s, with `--fault kill --rejoin-at 99`:
 
@@ -138,7 +282,7 @@ restarted after 1.5 s, the p99.9 of 40 s with all six faults was 159, 162 and 17
 [The journal](hedging.md) has 3 paused processors of every group,
 for each hedge delay.
 
-## Codes side by side
+### Codes side by side
 
 At 1.5 million events/s, with `--fault pause`: 2 processors of every group, or 1 under 8+0.
 
@@ -175,11 +319,11 @@ It loses elsewhere:
 4 to 5 million. The two were not run alternately. When its trainer fails, output pauses for 0.4 to
 1.9 s. It needs less CPU: 3.6 to 4.1 s per million events.
 
-## Width
+### Width
 
 One run each, unless a cell lists more.
 
-### Processors
+#### Processors
 
 With `--rate 1000000 --fault pause`:
 
@@ -189,7 +333,7 @@ With `--rate 1000000 --fault pause`:
 | 400 | 18 | 34 | 18 | 9.0 | 90 |
 | 1,000 | 17 | 29 | 16 | 10.1 | 95 |
 
-### Features
+#### Features
 
 | `--features` | Cluster, `--fault pause`: events/s (p99.9) | `--single-process`: events/s (p99.9) |
 | --- | --- | --- |
@@ -200,7 +344,7 @@ On one machine, the cluster is slower than one process at every width measured. 
 1 GB of events a second whatever the width, and a linear model's arithmetic grows no faster than its
 bytes.
 
-### Other loads
+#### Other loads
 
 | Load | Options | Result |
 | --- | --- | --- |
@@ -214,9 +358,9 @@ bytes.
 | `run` of 100 and of 336,776 flights | | 0.6 to 0.7 s and 1.7 to 1.8 s; without the ahead-of-time caches, up to 0.9 and 2.5 s |
 | Python, 2 million events: `measure_throughput.py` | | `send`: 361,000 and 428,000 events/s from arrays, 388,000 and 469,000 from a frame. `poll`: 7.4 and 8.3 million/s |
 
-## TLS
+### TLS
 
-`--tls`, alternating with the coded column of [Codes side by side](#codes-side-by-side):
+`--tls`, alternating with the coded column of [Codes side by side](#codes-side-by-side-1):
 
 | | With TLS | Against plaintext |
 | --- | --- | --- |

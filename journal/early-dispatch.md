@@ -103,7 +103,17 @@ In the real run the p99.9 of `queue`, `store` and `commit` were 55, 78 and 68 ms
 At label share 1.0 the p99.9 of `schedule` was 85 ms instead of 3, and 5% of the micro-batches were not dispatched early: the window was full. It counted another pair's labelled rows unpacked, four times their size.
 It now counts them packed, which makes it 1.6 times as long in that layout. That change was not timed.
 
-`auto` still chooses `handoff` there, although `lookahead` is faster on loopback. A training sink would receive 150 MB/s, more than twice what each source sends, and the plan's choice has no measure of the links.
+`auto` then chose `handoff` there, and [now chooses `lookahead`](training-pair.md#lookahead-from-three-sources-on). One run of bcfea6ea at label share 1.0, with seed 1 and a steal of 0.5, against the medians of 0.4.0 above:
+
+| | None | Four sources | Every source | All nodes |
+| --- | --- | --- | --- | --- |
+| Median / p99.9, ms | 18.4 / 39 | 23.0 / 42 | 32.6 / 144 | 51.0 / 174 |
+| Ratio | 0.47 / 0.61 | 0.42 / 0.32 | 0.48 / **0.83** | 0.55 / **0.84** |
+
+Two tails still miss 0.7. Over all phases, the p99.9 of `queue`, `store`, `commit` and `train` were 97, 82, 69 and 88 ms, so no one stage makes them. Two causes are likely, and neither was removed:
+
+- **Repeated dispatches.** 1.8% of the micro-batches differed from their early dispatch, because a producer had repeated its requests at another source. A stalled holder then delays the order, which shows as `train`. Masks would avoid that.
+- **A source's work after a stall,** at 4 µs per event. Its profile, taken with 3 sources, is flat: system calls take about 20%, and the largest part of its own is the joining of segments, with 8%.
 
 ## Later changes
 

@@ -1,5 +1,7 @@
 # The export's subscription, and restores
 
+> Superseded, wholly or in part, by [export-bindings.md](export-bindings.md).
+
 ## Problem
 
 The export shared `default` with `consume`, whose commits released results that never reached Kafka. It accepted a compacted topic,

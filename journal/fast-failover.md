@@ -1,5 +1,7 @@
 # Keeping 200 ms through the loss of a source, sink or leader
 
+> Superseded, wholly or in part, by [two-sinks.md](two-sinks.md).
+
 ## Problem
 
 At 1.5 million events/s, the loss of one of these nodes delayed results by up to 420 ms. An event takes

@@ -1,5 +1,7 @@
 # The fault matrix on separate machines
 
+> Superseded, wholly or in part, by [separate-machines.md](separate-machines.md).
+
 ## Problem
 
 No result may be later than 200 ms when one source, sink or controller fails or slows at 1.5 million `freight` events/s. If the run without

@@ -1,5 +1,7 @@
 # 400 processors on 400 machines
 
+> Superseded, wholly or in part, by [scale.md](scale.md).
+
 ## Problem
 
 The goal across machines is 1.5 million events/s and 3,000 updates/s with a p99.9 of 200 ms, at label

@@ -1,10 +1,10 @@
 # Early dispatch under throttling
 
-**Status:** [a patch](../experiments/flow-control/README.md), not applied. It drains the backlog, but [fails two cases](#tests) of a slow link. All figures are from the simulation; no real process has run it.
+Figures are from the simulation, unless a section names real processes.
 
 ## Problem
 
-A throttled source [dispatches after its commit](bugs/latency/early-dispatch-under-overload.md), so slow sources delay the order, and the credit then admits less than the load.
+A throttled source [dispatched after its commit](bugs/latency/early-dispatch-under-overload.md), so slow sources delayed the order, and the credit then admitted less than the load.
 On a noisy fleet, [the backlog never drained](separate-machines.md#a-noisy-fleet-and-the-throttled-state).
 
 ## Reproduction
@@ -15,9 +15,9 @@ The controllers are paused for 1 s. A cell has the median latency in ms in the f
 | Seed | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | Unchanged | 1,906 | 1,777 | 39 | 1,566 | 1,573 | 2,015 | 1,791 | 1,647 |
-| The patch | 69 | 20 | 45 | 24 | 27 | 68 | 29 | 30 |
+| With the change | 69 | 20 | 45 | 24 | 27 | 68 | 29 | 30 |
 
-Unchanged, 7 of 8 seeds deliver 390 to 580 requests/s from the second second on, and their latency keeps rising. With the patch, every seed's median is below 70 ms in the fourth second.
+Unchanged, 7 of 8 seeds deliver 390 to 580 requests/s from the second second on, and their latency keeps rising. With the change, every seed's median is below 70 ms in the fourth second.
 
 **What did not reproduce it,** each in one seed:
 
@@ -88,21 +88,86 @@ So 180 ms is a tuned value. At 200 ms, a trace showed the order alternating betw
 | One of 4 sources' links falls to a tenth, 5 seeds: the worst latency of each, ms | 148, 152, 77, 166, 206 | 234, 137, 107, 201, 157 |
 | All disks take 200 ms, 3 sources, one seed: results/s | 7,100 | 6,300 to 6,900, with other forms of 4 |
 
-## Tests
+## A slow link or a flood
 
-With the patch, `BacklogDrainTest` passes, and so do `FloodTest`, `ScaledOverloadTest`, `OverloadTest`, `CongestionTest`, `SmallBacklogTest`, `ProcessorOutageTest` and `NoisyClusterTest`, unchanged.
-So do 16 other classes of the simulation, among them `EarlyDispatchTest`, `SlowSourceTest` and `SteadyLoadTest`. `SimulationTest` did not finish in the time available.
+With 1 to 5, `FaultMatrixTest` failed where one of two sources has a slow link. The queue of that link used up the balance after about 70 ms, just when the producers would have hedged,
+and the source then reported throttling until its mean wait was excessive. A flood needs that report at once, and a slow link needs none.
 
-**`FaultMatrixTest` fails in 2 of its 27 cases of a source:** `SLOW_OUTPUT` with two sources has 213 and 296 ms, against a limit of 200. Its other cases did not finish.
-The window of two sources is 80 ms, so it probably fills before the producers hedge, and 4 then reports throttling for too long. With 20 ms instead of 200 in that rule, one case still had 230 ms.
+They differ in how the balance runs out. A flood uses it up within 20 ms, while the oldest unsynced run is still on time. A slow link uses it up only after that run is overdue.
+So each event now has a deadline for its syncs (`source.SyncQueue`): the base latency, 25 ms, and twice the time that its queue takes at the recent rate of this source or of a mean source.
 
-## Left to do
+| Rule for not reporting throttling | Slow link, 2 sources: the worst latency of 24 cases, ms | Overload of 4 sources' links: results/s | The quiet producer there, ms |
+| --- | --- | --- | --- |
+| The mean wait is excessive | 296; 2 cases above 200 | 18,600 to 18,900 | 204 to 213 |
+| A run is overdue | 180 | 14,500 to 18,700 | 207 to 2,085 |
+| The same, with three times the queue's time | Not run | 13,300 to 18,900 | 199 to 919 |
+| **A run is overdue when the throttling begins** | 180 | 18,000 to 18,900 | 204 to 215 |
 
-- **Fix those two cases before the patch is applied.** The overload needs a report of throttling at once, and a slow link needs none, but at first a source cannot tell them apart.
-  Two sources never dispatch early, so their duplicates are cheap and they could keep the earlier rule. A better remedy makes duplicates cheap everywhere: masks, in place of a second dispatch.
-- Run the whole test suite, and then 16 sources on a noisy fleet, and the faults of 3 sources. Slow workers are only a model of steal.
-- A slow link may have become worse with 4 sources too: 2 of 5 seeds exceed 200 ms, instead of 1. Measure it with more seeds and a higher load.
-- A run is still dispatched after its commit while the order extends beyond its pair's window, which `CongestionWindow` halves at each hedge. Without spare CPU, that held for over half of the runs.
-  It also holds for the backlog of a scoring outage, which only the holders can dispatch.
-- **The replacement of the four classes was not built.** `CreditWindow`, `CreditBalance`, `CompetingSources` and `CongestionWindow` all remain. The plain window would remove the refill,
-  and with it the 55 ms of each window that are unavailable for a delay of scoring. It needs a smaller window, or duplicates that do not cause a second dispatch.
+With 3 and 4 sources, the worst of 12 seeds was 130 and 118 ms under each of these rules.
+
+**Wrong guess:** that a flood's runs meet their deadlines. A link serves its connections in turn, so one run's copy waits for the pieces of all later runs, and was up to 72 ms overdue.
+Throttling that has begun on time therefore continues until the mean wait is excessive.
+
+## The congestion window, and the peak rate
+
+A run was still dispatched after its commit while the order extended beyond its pair's window, which `CongestionWindow` halves at each hedge. At 10 million events/s, a full credit is 3,600 micro-batches,
+and one hedge leaves a window of 2,048. That limit now applies only to a backlog, which is an order with micro-batches older than 400 ms. The limit on the bytes always applies.
+
+A harsher reproduction has five times the producers and links, and every source and sink also stalls a quarter of the time. A cell has the median latency in ms in the sixth second after the pause.
+
+| Seed | 1 | 2 | 3 | 4 | Dispatched early, first second |
+| --- | --- | --- | --- | --- | --- |
+| The change above | 146 | 1,629 | 138 | 57 | 75 to 87% |
+| The congestion window limits only a backlog | 143 | 1,222 | 145 | 61 | 80 to 91% |
+| And the peak rate does not decay while the sink misses commits | 130 | 134 | 124 | 76 | 79 to 89% |
+
+The first step gains little here, where a credit is only a few hundred micro-batches. In seed 2 the credit had shrunk to a third of the load: the sink measures no rate during the pause or while it scores what it has missed.
+
+The recent rate still restarts from 0 after missed commits, with a time constant of up to 1.8 s, and the peak decays meanwhile. Restarting it from the peak drained faster in each of six seeds,
+but a flood then delayed a quiet producer by 208 ms after a sink's pause, in 1 of 20 seeds. Three quarters of the peak passed all 20, and `BacklogDrainTest` in 8 of 8 seeds, as did the unchanged code. Neither was kept.
+
+**What remains slow:** about a tenth of the micro-batches are dispatched again, because a producer's duplicates have shifted their boundaries, and a slow source then delays the order.
+The rate can grow only while the time in a source's queue and after the commit is below 125 ms. With requests that nearly fill a micro-batch, real clusters repeated 0.1 to 1.8%.
+
+## Separate machines
+
+16 sources, 8 sinks and `lookahead`, with changes 1 to 5 alone. Half of the nodes lost 1 to 4.6 cores to steal, and plain sockets had a median of 47 ms and a p99.9 of 126.
+10 million flights/s had 69 and 182 ms through the pause of a source and of a training sink, where earlier fleets had a p99.9 of 372 to 9,003. 15 million were sustained, at 135 and 370 ms. No run stayed throttled.
+
+The search for the end of the window was 12% of a source's role thread there. `WindowScanner` now adds the bytes of each run once; that gain was not timed.
+
+## An overload of real processes
+
+`experiments/overload/measure-sources` at bcfea6ea, on an idle 32-core machine with ext4 and label share 0.02. The cluster has 16 of the cores. One run each; no result was wrong, missing or refused.
+Rates are in million events/s, and 10 million were offered in the overload.
+
+| Sources, sinks | Highest output before the overload | Output in its first 4 s | In the next 10 s | The quiet producer's worst latency in those, ms | Committed and not received, in ms of output |
+| --- | --- | --- | --- | --- | --- |
+| 4, 2 | 6.0 | 6.2 | 7.3 | **311**; 190 | 139 |
+| 8, 4 | 5.6 | 5.0 | 6.0 | **447**; **294** | 223 |
+
+The output holds (P9), except for 89% in the first 4 s with 8 sources. The quiet producer misses 200 ms (P7) at the start of the flood, and throughout with 8 sources.
+A second run of 8 sources, with the rate's restart from the peak, had 6.1 million/s and 291 ms. A sink's mean stages were `schedule` 122 ms, `train` 14, `process` 11 and `decode` 8, so the wait is the credit's queue in the order.
+A fixed window cannot serve both purposes: the delay after the commit that it tolerates without lowering the rate is also the queue that a flood keeps in it.
+
+`FloodTest`'s burst case still fails in 6 of 40 seeds. A trace of five showed no fault of the fair queue: on the saturated links to the sinks, the source's rate had fallen to 110 to 430 events/s,
+so the quiet producer's 105 were no longer below its share. From the start of a flood, 2 of 40 seeds exceed 200 ms, as before. On links of 100 kB/s the output still stops, in 7 of 8 seeds.
+
+## Two sources on limited links
+
+`experiments/event-path/measure-links 400 1.0 150000 280000`: 2 sources and 2 sinks on links of 400 Mbit/s, with every event labelled, on ext4. The two builds ran at the same time, each on 16 cores.
+The new one had the rate's restart from the peak. Every offered event was delivered, and none was wrong. A cell has the three runs in ms; the second had a steal of 3 to 6 cores.
+
+| Events/s | Build | Median | p99.9 |
+| --- | --- | --- | --- |
+| 150,000 | 0.4.0 | 18.5; 24.3; 14.2 | 52; 81; 33 |
+| | 0.5.0 | 17.6; 21.3; 13.8 | 63; 67; 39 |
+| 280,000 | 0.4.0 | 22.0; 30.7; 19.6 | 43; 77; 133 |
+| | 0.5.0 | 19.7; 26.1; 15.7 | 38; 55; 34 |
+
+Every median is lower. The p99.9 is lower at the higher rate, and was higher in two of the three runs at the lower one, which begin 12 s after the load does.
+
+## Not built
+
+**The replacement of the four classes.** `CreditWindow`, `CreditBalance`, `CompetingSources` and `CongestionWindow` all remain. The plain window would remove the refill,
+and with it the 55 ms of each window that are unavailable for a delay of scoring. It needs a smaller window, or duplicates that do not cause a second dispatch.

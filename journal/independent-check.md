@@ -6,8 +6,8 @@ low rates on separate machines; the [second](#second-check-at-full-load), the
 [third](#third-check-with-processors-at-a-lower-priority) and the
 [fourth](#fourth-check-at-the-default-priority) ran at full load on one. The
 [fifth](#fifth-check-after-020) covers the changes after 0.2.0, the [sixth](#sixth-check-zones-and-lost-input) zones and lost input,
-the [seventh](#seventh-check-the-new-event-path) the new event path, hashed columns and backups, and the
-[eighth](#eighth-check-early-dispatch-many-clients-and-shards) early dispatch, many clients, shards and large tables.
+the [seventh](#seventh-check-the-new-event-path) the new event path, hashed columns and backups, the
+[eighth](#eighth-check-early-dispatch-many-clients-and-shards) early dispatch, many clients, shards and large tables. [A separate entry](power-loss-check.md) has the check of 0.5.0, with power losses and upgrades.
 
 **Result of the first check.** Seven runs on separate machines acknowledged 205 million events. None was lost, repeated,
 reordered or scored wrongly. Five defects of the product and one of the fault suite were found and

@@ -1,5 +1,7 @@
 # The label join
 
+> Superseded, wholly or in part, by [kafka-join-unique-ids.md](kafka-join-unique-ids.md).
+
 ## Problem
 
 A label arrives hours after its event and has only the id. Training needs the features, which are in the

@@ -111,7 +111,7 @@ A comparison with `max.poll.records=10000` ran out of memory on a shared machine
 
 ## 500,000 events/s
 
-Commit 5c66b0a3 on an otherwise idle 32-core machine, with four brokers and the script's defaults. One run of 20 s each, as p50 / p99.9 in ms. Each of the 15,250,000 results arrived once, and was right.
+Commit 5c66b0a3 on an otherwise idle 32-core machine, with the script's defaults, and thus one broker. One run of 20 s each, as p50 / p99.9 in ms. Each of the 15,250,000 results arrived once, and was right.
 
 | Exports | Steal, cores | Scored | `read_uncommitted` | `read_committed` | An export's transactions |
 | --- | --- | --- | --- | --- | --- |
@@ -119,3 +119,94 @@ Commit 5c66b0a3 on an otherwise idle 32-core machine, with four brokers and the 
 | 3 | 0.3 to 2.9 | 37 / 161 | 62 / 190 | 67 / **212** | 8 and 9 |
 
 One export fell behind in the warm-up and did not catch up. The runs differ in steal too, so that does not isolate the number of exports. Neither run was profiled, and no higher rate was run.
+
+## The export collected its backlog before it wrote
+
+`measure.sh --profile-after` now runs async-profiler on each part. One import and one export at 500,000 events/s used these cores, with 3 to 4 cores of steal:
+
+| Part | Cores | Busiest threads |
+| --- | --- | --- |
+| Load generator and checks | 4.5 | 2.7 encode, compress and check; LZ4 alone takes 0.7 |
+| Broker | 2.9 | 1.3 handle requests, and its 3 network threads take 1.1 |
+| Import | 4.2 | 1.6 decode and 1.2 fetch, in 4,300 requests/s |
+| Export | 2.4 | 1.1 in `send`, or 2.2 µs per record, and 0.4 encode |
+
+No thread pool was saturated, and no GC pause exceeded 27 ms, yet the export fell behind at 750,000/s. The guess that it lacked CPU time was wrong. A segment's first phase collected records
+until the subscriber had none, and sent nothing meanwhile. A micro-batch arrives every millisecond or faster, so that phase often ran on, up to its limit of 16 MiB. Collecting, sending and flushing were therefore sequential, and the tail was geometric.
+The phase now ends at the earliest time for a write, and a segment polls only once more.
+
+`TransactionSpeed` then compared the producer's options, with 30,000 records of 200 zero bytes, which favours compression. These are medians of 30 alternating transactions in ms, with the delay of 5 ms:
+
+| Sending threads | Uncompressed | LZ4 | Uncompressed, `max.request.size` of 8 MB |
+| --- | --- | --- | --- |
+| 1 | 33.2 | 22.2 | 28.7 |
+| 2 | 33.5 | 23.7 | 28.9; with `linger.ms` of 1 or 20, 30.2 and 31.1 |
+| 4 | 34.5 | 21.4 | 27.0 |
+
+So the bytes are the first limit: a broker handles one request of a connection at a time. A broker's `socket.receive.buffer.bytes=-1` changed nothing, on a busy machine. More threads gain nothing here, since each `send` takes two locks of the whole producer.
+
+| At 500,000/s, as p50 / p99.9 in ms | Scored | `read_committed` | A transaction's writing and committing | At 750,000/s |
+| --- | --- | --- | --- | --- |
+| Before, with the profiler and the steal, 20 s | 47 / 105 | 177 / 1,016 | 59 and 29 | |
+| Before, 6 s | 38 / 74 | 113 / 222 | 34 and 16 | 1,499 / 2,146 |
+| Bounded phases, 10 s | 31 / 57 | 75 / 126 | 18 and 12 | Not run |
+| Also LZ4, the first of the final runs | 34 / 62 | 68 / 115 | 14 and 9 | 90 / 721 |
+
+Each row is one run, and the last two had another machine of the same kind. LZ4 is now the default, as in the join, although a consumer needs its codec. Each open batch has about 128 KiB of LZ4 buffers beside `buffer.memory`.
+The batches shrank from 256 to 128 KiB, so that they still fit a topic that stores them uncompressed; that was not timed alone.
+
+| Option | Assessment |
+| --- | --- |
+| One sending thread | Probably saves a core at the same rate, but was 20% slower on a backlog (journal/kafka-speed.md), and would compress alone. Not timed on the whole path |
+| Larger requests | Gain 15% without compression. With it, a transaction is about one request |
+| Several transactional ids in one process | Divides every user's subscription, and needs new ACLs. A second process does the same on request |
+| Record batches built in parallel, without `KafkaProducer` | The only way past `send`, but replaces Kafka's retries and sequence numbers. Not built |
+| Sending during the delay of 5 ms | Helps only with one broker, since the rounds of several must precede the other records |
+| Fewer fetches of the import | About 2.7 of its cores do not depend on the rate. A consumer prefetches, so a pause between polls adds twice its length, and `fetch.min.bytes` with a short wait polls an idle broker. Not built |
+
+## The final runs
+
+docs/reference/kafka.md has the three runs of commit 142a8f10. Steal was at most 0.4 cores, but 1.3 in the first run's last step. 80 GB of memory were written once beforehand, since a virtual machine's first use of a page is slow.
+**The p99.9 of 200 ms at 500,000/s held in one of three runs. The highest rate with a median of 100 ms was 750,000/s.**
+
+| Run | Scored at 500,000/s | Longest `read_committed` latency | In the other seconds | Scored at 750,000/s | Longest |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 34 / 62 | 143 | 95 to 122 | 41 / 224 | 807 |
+| 2 | 30 / 157 | 261 | 93 to 135 | 35 / 139 | 285 |
+| 3 | 36 / 183 | 315, after 173 | 96 to 132 | 37 / 139 | 254 |
+
+Every miss includes one stall. It was absent at the broker's acknowledgement (p99.9 of 17 to 24 ms) and present at the cluster's subscriber, and no GC pause of the import exceeded 26 ms. That leaves the import's checks and the cluster, which both wait for syncs.
+
+The stall at 750,000/s came after 21 to 23 million events, when by calculation the busiest partition fills its first segment of 1 GiB, which the broker then syncs.
+On the same kind of disk, a probe wrote and synced 64 KiB every 5 ms, twice for each row:
+
+| Beside the probe | Its median, ms | Its longest sync, ms |
+| --- | --- | --- |
+| Nothing | 0.9, 0.7 | 4, 2 |
+| The writeback of 2.6 GB at once | 116, 110 | 281, 221 |
+| 190 MB/s to 32 files, each synced every 250 ms | 0.9, 0.7 | 5, 6 |
+
+So a shared disk can explain stalls of this length. The one at 500,000/s came after about 7 million events, before any roll, and **its trigger was not found**.
+`--broker-settings` with `log.flush.interval.ms=250` and `log.flush.scheduler.interval.ms=250` should behave like the last row, and `--broker-directory` on tmpfs would exclude the broker's writes. Only [the former](#a-broker-that-syncs-often) was timed.
+
+A stall costs a `read_committed` consumer more than its own length, because the backlog leaves in one long transaction: 224 ms became 721.
+
+| One run each | 1 million/s | 1.25 million/s | 1.5 million/s | Busy cores |
+| --- | --- | --- | --- | --- |
+| Before: 3 exports of 2 threads, requests of 8 MB | 332 / 1,442 | | 16,122 / 27,918 | 26 |
+| After: 2 exports, 8 readers in the import | 158 / 553 | 766 / 1,729 | 3,326 / 5,374 | 25 to 27 |
+
+Both had a broker with 6 or 8 network threads and automatic socket buffers. In the first, the cluster stalled for seconds, and a million results were outstanding at the deadline; none was wrong.
+At 1.5 million/s the load generator takes 8 cores, and the events need 200 ms to reach the broker, so that rate needs separate machines.
+
+## A broker that syncs often
+
+Three runs of `latency 500000:20` at 96630349, with `log.flush.interval.ms=250` and `log.flush.scheduler.interval.ms=250`, as p50 / p99.9 in ms. Each of a run's 15,250,000 results arrived once, and was right.
+
+| Steal, cores | Scored | `read_uncommitted` | `read_committed` | Longest latency of each second |
+| --- | --- | --- | --- | --- |
+| 0.0 | 29 / 152 | 56 / 182 | 62 / **210** | 272 in the second one, then 142, and otherwise 87 to 112 |
+| 4.1 in the last 10 s | 48 / 123 | 85 / **213** | 97 / **274** | 215 in the second one, then 159, and otherwise 91 to 112 until the steal |
+| 3.7 to 6.7 | 63 / 226 | 126 / **352** | 154 / **453** | 169 to 492 |
+
+**The stall remains, so the broker's writeback was probably a wrong guess.** In both runs that began without steal, it came in the step's second second, which suggests a trigger that depends on the time or the event count.

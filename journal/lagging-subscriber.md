@@ -65,6 +65,20 @@ One run of `diagnose --warm-up-rate 8000000 --rate 9600000 --duration 16` at dd0
 **P9 is still missed.** The subscriber got 5.1 million/s and ended 12.8 s late, and it already lagged at the warm-up's 8 million. Scoring kept up with the commits.
 No I/O thread of the client took over 0.2 cores, and 7 cores were idle or waited for the disk, so the subscriber's threads are not the limit. The median of `store` was 41 ms instead of about 7, which points to the disk. A sink's role thread took up to 0.8 cores.
 
+## One block per response
+
+A call prepares one response at a time: the role thread reads it, a worker indexes its streams, and the role thread sends it. A stripe's response ended with its block of 8,192 offsets.
+So four stripes got 32,768 results per round trip between those threads, which is 5 million/s at 6 ms, whatever the disk had read ahead. A response now spans the stripe's blocks up to 512 KiB.
+
+One run each at 7.5 million events/s, on [machine B](highest-rate.md#method) with a steal of 3.4. The sinks sent no results for 2 s. Million results/s, in the following steps of 2 s:
+
+| Response | First 8 s | Next 4 s | Worst latency, s |
+| --- | --- | --- | --- |
+| One block | 5.0, 5.4, 6.9, 8.2 | 9.2, 9.3 | 3.4 |
+| Many blocks | 6.6, 6.8, 7.2, 7.9 | 10.4, 11.8 | 2.3 |
+
+So the lag now grows by 0.2 s instead of 0.8, and falls sooner. On machine A, without steal or an initial lag, both variants delivered about 8.5 million/s of an overload.
+
 ## TLS
 
 The run with TLS was 2 s late at the end of its warm-up of 26 s, drained that at 7.0 to 7.8 million/s, and then had at most 98 ms. So the lateness is the backlog of a cold start, and a short warm-up leaves too little spare capacity to drain it.

@@ -36,6 +36,13 @@ One array for both would move by the whole window for every run. Links point onl
 A sink caches 32 MiB of earlier versions. It first charged the arrays only to a loaded table, so each rollback to a cached version, and each reset, retained two further arrays for a charge of a few hundred bytes.
 With few labels, ten of them would have filled the heap that a job requires. The last cached version of each pair of arrays now carries their charge (`TableCacheTest`).
 
+An import's table first entered that cache too, before the log had accepted it. The cache evicts in the order of insertion and stops at the checkpoint's table, so a refused import had two effects, which `TableCacheTest` reproduced:
+
+- **A leak.** While the checkpoint kept its table, as with a frozen model, every refused import stayed behind it: 32 MB each with 2^22 weights.
+- **An early release.** An import of the checkpoint's own table moved that table behind later versions, which were then evicted. If no label followed, the sink could not store the table of its next checkpoint.
+
+The latest import now has a field of its own. The snapshots on the same path were not at fault: every outcome of `TableCommands` withdraws its request, after which the bytes and the copies are released.
+
 `TableBenchmark` gives one thread's CPU time for 5 columns and 10 crosses with every event labelled. The machine was overloaded by other work, and repeats of one setting differed by up to a factor of 2.
 
 | `hash_bits` | Scoring, ns per event | Training, ns per event | Changes, bytes per event | Snapshot |
@@ -106,7 +113,36 @@ Rates are in million events/s, and CPU times in ns per event.
 The CPU times include the restarts of 20 processors and a sink. Both overloads began in the warm-up, so they are not due to the fault. At 4 million the checker also fell 10 s behind.
 With every event labelled, the events waited for credit, and the median of `train` was 72 ms instead of 2, so the serial training is the limit.
 
+### The highest rates
+
+The same machine and command at 205fe471, with several rates on one cluster, `--duration 15` and a warm-up of 14 to 16 s. The last row has no fault, and lasts 12 s after a warm-up at 0.5 million events/s. One run each, and no result was wrong or refused.
+
+| Offered | Label share | Fault | p50, ms | p99.9, ms | Worst, ms | Gap, ms | Sinks, ns per event | Steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2.0 | 0.02 | Yes | 30 | 141 | 151 | 70 | 2,130 | 0.02 |
+| 2.5 | 0.02 | Yes | 34 | 91 | 106 | 44 | 1,860 | 0.16 |
+| 0.4 | 1.0 | Yes | 23 | 69 | 80 | 50 | 9,720 | 0.01 |
+| 0.5 | 1.0 | Yes | 24 | 52 | 58 | 27 | 7,980 | 0.01 |
+| 0.8 | 1.0 | No | 45 | 153 | 164 | 63 | 5,620 | 0 |
+
+Runs at 3 million, at 0.6 million with every event labelled, and a profile at 4 million were started too, but a timeout of the whole script ended them without a result. So the limit with 2% labels lies between 2.5 and 4 million, and its cause is not profiled.
+At 2.5 million, all processes together took 7.3 µs per event, or 18 of the 32 cores, so the machine itself ends near 4.4 million.
+
+At 0.8 million with every event labelled, the sink's training thread used 97% of a core, or 1.2 µs per event, so that is the limit. The checker of `bench`, which repeats the training, used 94%. Of about 390 samples of the training thread:
+
+| Method | Samples | Work |
+| --- | --- | --- |
+| `TableEditor.setEntry` | 67 | Records a change, updates the digest, and erases expired regions |
+| `SparseGradient.addRows` | 41 | Sums the residuals of each index |
+| `HashedLookup.addWeights` | 29 | The cache misses of the lookups |
+| `FloatMatrixCodec.scatterColumn` | 19 | Unpacks the rows |
+| `HashedOptimizer.applyGradient`, `computeEntry` | 33 | The update's arithmetic |
+| `HashLayout.combineKeys`, `computeIndexes` | 20 | The indexes, which the lookup and the update each compute |
+
+No method has more than 17%, so no small change raises the limit much. Unpacking and indexing do not depend on the model, and could move to the workers for at most about a quarter; that was not built.
+The workers spent 210 samples in `TableChanges.applyTo`, moving the array for predictions between versions, but none of them was near a full core.
+
 ## Not built
 
 - **Loading a table before its import or rollback is ordered.** Output pauses while the sinks load it.
-- **Challengers.** Each would need a table of its own in every checkpoint, and a checkpoint that waits for a thread which results do not wait for.
+- **Challengers in checkpoints.** They have [another design](challengers.md).

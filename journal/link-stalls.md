@@ -1,5 +1,7 @@
 # The latency tail across machines
 
+> Superseded, wholly or in part, by [client-failover.md](client-failover.md).
+
 ## Problem
 
 With 2 sources and 2 sinks, 1.5 million `freight` events/s had a p99.9 of 826 and 2,648 ms over five

@@ -1,5 +1,7 @@
 # The new event path on one machine
 
+> Superseded, wholly or in part, by [cheap-messages.md](cheap-messages.md).
+
 32-vCPU AMD EPYC virtual machines with ext4, a new one for each table; 8+2, `freight`, label share 0.02. CPU is the nodes' seconds per million events.
 Unless three figures stand in a cell, each is one run of 4 to 6 s, and differences under 10% are noise.
 

@@ -1,5 +1,7 @@
 # Sixteen sources and eight sinks
 
+> Superseded, wholly or in part, by [separate-machines.md](separate-machines.md).
+
 ## Problem
 
 Ten times the first load, by adding machines: 8 million flights/s at label share 0.02, 5 million at 1.0, 4.5 million `freight` and 1.2 million `gaussian` events/s,

@@ -2,13 +2,16 @@
 
 ## Questions
 
-One machine has no links to fill, and its stalls are emulated. Two questions need separate machines:
+One machine has no links to fill, and its stalls are emulated. These questions need separate machines:
 
 1. Does the user's load, 1.5 million `freight` events/s with 3 sources, stay within 200 ms through each fault of the
    [fault matrix](fault-matrix.md), now that messages are cheaper and producers leave slow sources? Partitions, packet loss, slow links and slow disks of a
    real process cannot be run on one machine. The smallest fleet has 3 sources, 2 sinks, 3 controllers, 10 machines of processors, 8 generators and a checker: 90 cores.
 2. What limits 16 sources and 8 sinks at 10 million flights/s, and at 3 million with every event labelled? One machine saturates at 8.9 million, and cannot hold 24 busy sources and sinks.
    [0.4.0](scale.md) waited for the slowest holder, and its sinks' role threads were near their limit. The answer is needed twice: before dispatch moves ahead of the commit, to find the other limits, and after it.
+3. Does [early dispatch under throttling](flow-control.md) end the throttled state under real steal, which the simulation only models, and what is the next limit at 10 and 15 million?
+   With every event labelled, do the training sinks' real links carry `lookahead`, which is faster than `handoff` on one machine? This needs the same 16 sources and 8 sinks.
+4. On the release's code: the same rates, also with `freight` and `gaussian` rows and with TLS, and the fault matrix of question 1 at both label shares.
 
 ## Method
 
@@ -133,6 +136,109 @@ rose from about 12 to 130, of which `train` was 55 to 85. The credit then admits
 [The window's reduction to 200 ms](fairness.md#a-window-of-at-most-200-ms) lowered that margin further, from 1.17 to 1.05 times the recent rate by the formula above.
 
 Exempting slow sources from the rule would be another detector beside four windows. The remedy is a limit that counts a run from its close to its results, so that every run can be dispatched early.
+
+## Early dispatch under throttling: commit 205fe471 with the patch
+
+The answer to question 3, with `plan=lookahead`. Half of the sources and sinks lost 1 to 4.6 cores to steal, and sockets had a median of 47 and a p99.9 of 126 at 10 million.
+
+| Million events/s | Label share | Seconds | Faults | p50 | p99.9 | Worst | Acknowledgements: p50 | p99.9 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 10 | 0.02 | 44 | A source and a training sink pause | 69 | 182 | 271 | 35 | 125 |
+| 15 | 0.02 | 24 | None | 135 | **370** | 450 | 46 | 202 |
+| 3 | 1.0 | 18 | None | 44 | 112 | 195 | 29 | 91 |
+
+- **The throttled state did not occur,** and the backlog of the warm-up drained. The unpatched code did not run on this fleet, so the comparison is with the fleets above.
+- **`lookahead` also wins with every event labelled.** A training sink received 108 MB/s, a third of its link, and its chain used 0.25 cores.
+- At 15 million, the sinks' role threads used 0.55 to 0.7 cores. Their profile is flat: system calls 25%, sending model versions 12%, applying the log 10%, and the subscriber's feed 9%.
+  A sink with a steal of 3.3 cores fell behind for the whole run. Its partner, with a steal of 1.9, then served a quarter of the order alone, and every later result waits for that quarter.
+  The mean stages add up to 70, against a median of 135.
+- The first fleet for this question gave no figure, and cost 73 core-hours: its generators were started without `--zipf-streams`, so they refused the checker's rows, and the driver waited out its timeouts.
+  Sockets had a median of 4.5 s on that fleet.
+
+### The user's load: commit cf6cbf58
+
+The fault matrix with that change on main, and 16 uneven producers. Sockets had a median of 24 and a p99.9 of 68. The whole run of 300 s had a median of 42 and a p99.9 of 250, against 56 and 2,367 on the earlier fleet, and no refusal.
+
+| Fault | Source | Sink | Controllers, in turn |
+| --- | --- | --- | --- |
+| Pause, 100 ms | 205 (55) | 205 (72) | Leader 174 (86); follower 183 (25) |
+| Pause, 2 s | 648 (60) | 120 (40) | Leader 122 (55); follower 152 (25) |
+| Stutter | 319 (53) | 145 (35) | Leader 120 (68); follower 82 (34) |
+| Kill and restart | 285 (127) | 165 (58) | Leader 174 (96); follower 93 (33) |
+| Partition | 165 (35) | 133 (22) | 248 (94); 452 (51); 626 (114) |
+| 1% loss | 94 (29) | 91 (33) | 209 (53); 178 (43); 168 (51) |
+| Slow link | 174 (59) | 72 (25) | 297 (67); 410 (80); 222 (71) |
+| Slow disk | 107 (34) | 105 (23) | 190 (45); 162 (53); 241 (51) |
+
+13 of the 36 faults exceed 200. During the controllers' network and disk faults, two generators lost 0.8 to 1 of their 2 cores to steal, and latency counts from the scheduled send.
+The output's gaps stayed short, so those figures may be the generators'. Later fleets have generators of 4 cores.
+
+### The user's load: commit 6e713e64
+
+With the [changes to a source's failover](source-failover.md), and generators of 4 cores. This fleet was noisy: sockets had a p99.9 of 280 before the first matrix, and of 62 before the second.
+
+**Label share 0.02** had a median of 50. The driver started its faults up to 22 s early on some machines, so they overlapped. A follower paused while the killed leader was still starting, which stopped the output for 2.1 s, and that backlog took 12 s to drain.
+The source's pauses, stutter and restart had 257, 406, 485 and 1,417, with a worst latency of 178 before them. Meanwhile one generator lost 3 of its 4 cores to steal, and the other two sources sent 230 MB/s each.
+The network and disk faults came later, in a calmer period. Those of the sink and the controllers were all within 200, which supports the guess about the generators above. The source's were 437, 196, 295 and 103.
+
+**Label share 1.0 failed:** a median of 234, and up to 38 s. `auto` had just been changed to keep `lookahead`, under which the sources sent 390 bytes per event. Two sources and a sink lost 2 to 4 cores to steal,
+the third source's link was full, and the output stayed at 0.6 to 1.6 million events/s for 90 s. With all three sources calm, it reached 2.8 million. So [few sources use `handoff` again](training-pair.md).
+
+## The release's code
+
+### Sixteen sources on a fleet that became noisy: commit acde36b6
+
+Sockets had a median of 32 and a p99.9 of 97 before these runs, and 264 and 1,273 after them. Each run offered 10 million flights/s, with a source's and a training sink's pause.
+
+| Code | Cluster | Seconds | Delivered, million/s | p50 | p99.9 |
+| --- | --- | --- | --- | --- | --- |
+| acde36b6 | New; its warm-up left a backlog of 13 s | 60 | 9.7 | 411 | **30,851** |
+| acde36b6 | The same, warm | 32 | 9.9 | 174 | **4,448** |
+| 205fe471 with the patch, which had 182 on the earlier fleet | New | 30 | 7.2 | 14,688 | refusals |
+
+The last row was run to look for a regression since the patch, and shows none, although the noise also grew meanwhile. In the second row, the worst latency of 2 s was 277 to 518 until the training sink paused.
+
+**The limit was a pair whose two sinks both lost 3 to 4 cores to steal.** Such a machine ran only 2 cores' worth of work, so a runnable thread waited about two thirds of the time, and a role thread that needs 0.5 cores was saturated.
+The other training sink had a steal of 1.2 to 2.3. The time from a commit to its results rose to 70 to 110, and the credit admitted about the load, so a backlog drained at 1 million events/s at best.
+99% of the early dispatches were used, so this is not the earlier throttled state. Throttled producers also stayed on the noisy sources, where requests waited 500 to 1,400, against 50 at the calm ones.
+
+Two changes would help, and neither was built. A sink's role thread would have to cost less for the runs of other pairs, so that avoiding a slow pair relieves it. And throttled producers would have to move to sources with a shorter queue.
+
+A fourth run, with every event labelled, did not start: no sink answered within 30 s. The driver had wiped and restarted the machines at different times under one cluster id, which probably mixed old and new nodes. Their logs were not kept.
+
+### Sixteen sources on a second noisy fleet: commit fbb6726d
+
+Sockets had a median of 38 and a p99.9 of 279 at 10 million flights/s. `sink-0`, a training sink, lost 4.3 cores to steal and fell behind, so its partner trained alone. Each run had a source's and that sink's pause.
+
+| Data | Million events/s | Label share | Seconds | p50 | p99.9 | Worst | Acknowledgements: p50 | p99.9 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Flights | 3 | 1.0 | 30 | 84 | **354** | 492 | 39 | 263 |
+| Flights | 10 | 0.02 | 44 | 384 | **7,918** | 8,114 | 105 | 7,635 |
+| Flights, with TLS, on a new cluster | 3 | 1.0 | 26 | 66 | 175 | 292 | 37 | 134 |
+| `gaussian`, on a new cluster | 1.2 | 0.02 | 26 | 46 | 143 | 247 | 35 | 137 |
+
+TLS is not faster: the noise changed between the runs. At 10 million, all three controllers lost 1.2 to 2.7 of their 4 cores, so a commit took 46 instead of 13. The time from a commit to its results was about 110, and the output fell to 9 million.
+It rose to 13 million once that noise ended, and the backlog drained. So the release's code has not met 200 at 10 million on either of its fleets; only the earlier commit with the patch did, on a third. 15 million and `freight` rows were not run on it.
+
+### The user's load: commit fbb6726d
+
+One fleet ran both matrices, first at label share 1.0. Sockets had a p99.9 of 69 before the first and 45 before the second, but sources, sinks and the checker each lost 0.1 to 1.9 cores to steal on average.
+`auto` chose `handoff` for 99% of the updates at label share 1.0, and the overload under `lookahead` did not recur. A controller's process faults hit the leader first, and then a follower.
+
+| Fault | Share 1.0: source | Sink | Controllers, in turn | Share 0.02: source | Sink | Controllers, in turn |
+| --- | --- | --- | --- | --- | --- | --- |
+| Pause, 100 ms | 186 | 172 | 256; 199 | 183 | 212 | 105; 124 |
+| Pause, 2 s | 213 | 180 | 271; 159 | 235 | 229 | 107; 142 |
+| Stutter | 174 | 202 | 161; 188 | 906 | 144 | 134; 169 |
+| Kill and restart | 201 | 194 | 236; 144 | 657 | 127 | 182; 215 |
+| Partition | 189 | 145 | 183; 180; 442 | 209 | 137 | 185; 214; 365 |
+| 1% loss | 117 | 119 | 206; 256; 129 | 263 | 279 | 242; 220; 180 |
+| Slow link | 232 | 82 | 177; 178; 203 | 1,142 | 332 | 175; 160; 168 |
+| Slow disk | 125 | 116 | 280; 174; 257 | 257 | 221 | 246; 305; 540 |
+
+**The limit is missed in 13 of 36 faults at label share 1.0, and in 20 at 0.02.** The whole runs had medians of 55 and 52, a p99.9 of 225 and 639, and no refusal.
+In the source's worst two faults, its producers had left it, and the other two sources sent 180 to 260 MB/s while they lost up to 2.5 cores, which is near the capacity of their tunnelled links.
+Those two faults had 319 and 174 at commit cf6cbf58, whose weights did not see the link, on a calmer fleet. Whether the new weights made them worse was not isolated.
 
 ## 100 million events/s
 

@@ -6,8 +6,7 @@ The promises must hold under combinations of faults that a test on real processe
 cannot repeat. So the real source, sink, processor and controller roles and the real record log run
 on one seeded scheduler (`server/src/test/java/io/ecstream/server/simulation`).
 
-    mvn -pl server -am test -Dtest=SimulationTest -Dsurefire.failIfNoSpecifiedTests=false \
-        -Dsimulation.seeds=0..9999      # or one seed; the default is 0..199
+    experiments/simulation-seeds/run 0 9999      # SimulationTest runs 0 to 199
     experiments/planted-bugs/run
 
 A failure prints its seed, its scenario and every fault with its time. A seed repeats only on the same
@@ -150,3 +149,18 @@ of a source or sink. Its 150 seeds passed, with a longest gap of 456 ms.
 
 At first no seed reported the unverified copy
 under P1, because the checker counted a record by its key. It now verifies every stored payload.
+
+### After the redesign of the event path
+
+The runner started Maven for each patch, compiled the patched module and its tests again, and ran every seed. It now compiles only the patched files, and ends a test at its first expected failure.
+A run of all patches took 9 minutes with four at a time, on a shared machine.
+
+Of 74 patches, 69 were found as their headers said. `train-past-missing-rows` needed seed 40, one more than its header allowed, so every patch now has the seeds that `bin/test` runs.
+The others name another check:
+
+| Patch | What had changed | Now found by |
+| --- | --- | --- |
+| `dispatch-across-job-update` | A new check of each dispatch throws before a prediction can be wrong | The same seeds, by that exception |
+| `hold-copies-on-one-host` | The checker of P1 now counts hosts, and fails before the test's own assertion | The same test, under P1 |
+| `release-on-latest-witness-list` | None of the 60 seeds with resizing showed it any more, and no unit test covered the line | `ReplicaFeedSetTest`, which is new |
+| `request-from-first-holder` | `FaultMatrixTest` had not reported it when it was stopped after 8 CPU minutes, although its first cases kill a source. Ten general seeds passed too. The cause was not traced | `NodeBoundsTest`; `HandoffPlanTest` finds it too |

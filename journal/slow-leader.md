@@ -1,5 +1,7 @@
 # Replacing a slow leader
 
+> Superseded, wholly or in part, by [consensus-core.md](consensus-core.md).
+
 ## Problem
 
 Ratis 3.3.1 limits the commit index to the leader's own flush index (`RaftLogBase.updateCommitIndex`),

@@ -1,5 +1,7 @@
 # From the first cluster to the disk's limit
 
+> Superseded, wholly or in part, by [one-machine.md](one-machine.md).
+
 Unless a line says otherwise: one 32-vCPU AMD EPYC virtual machine, ext4 on one virtual disk, every
 node a process, 8+2, 40 features, label share 0.02. The machine's neighbours changed its disk
 throughput by a factor of two within minutes, and most steps below are single runs on it, several

@@ -65,8 +65,29 @@ One run each, on `freight` rows and ext4. No result was wrong. CPU time is in ns
 
 Two further pairs of runs on the shared cores were overloaded by steal, and show nothing. Stalled processes were not measured.
 
-**`auto` is unchanged.** With many labels the latencies are equal, and the training pair saves 11% of that CPU time, but needs 150 MB/s into one sink, which weak links do not carry. With two sources and few labels it saves
+**`auto` was left unchanged at first.** With many labels the latencies are equal, and the training pair saves 11% of that CPU time, but needs 150 MB/s into one sink, which weak links do not carry. With two sources and few labels it saves
 the second holder's work and adds a round trip, and the last row is [unexplained](run-bookkeeping.md#open). `experiments/training-pair/prefer-lookahead.patch` makes that choice.
+
+### `lookahead` from three sources on
+
+[Early dispatch](early-dispatch.md) changed that comparison: only under `lookahead` does no committed run wait for a holder. With every event labelled, as median / p99.9 in ms:
+
+| Cluster and load | `lookahead` | `handoff` |
+| --- | --- | --- |
+| One machine, 8 sources that stall a quarter of the time, 2 million `freight` events/s | 29 / 136 | 40 / 137 |
+| Separate machines, 16 sources, 3 million flights/s; the fleet of `handoff` was quieter | 44 / 112 | 58 / 121 |
+
+So `auto` now assumes links of 10 Gbit/s instead of 1, and keeps `lookahead` up to 250 MB/s of labelled rows instead of 25.
+**The cost** is bandwidth: the sources send 417 bytes per labelled `freight` event instead of 278. By calculation, three sources on links of 1 Gbit/s then carry 0.9 million such events a second instead of 1.35,
+and a training sink's link limits any larger cluster to 1.45 million. Such a cluster should set `plan: handoff`. A choice by measured bandwidth was not built: a sink sees its own link saturate, but not a source's.
+
+**That was wrong for few sources.** In [the fault matrix](separate-machines.md#the-users-load-commit-6e713e64) with 3 sources and 1.5 million labelled `freight` events/s, a source's link filled at 270 to 340 MB/s, and results were up to 38 s late.
+The rule had counted only the training sink's link. It now also counts a source's, with one source failed and 70% of slack: the limit is 31 MB/s of labelled rows for each source but one.
+That is 0.75 million `freight` events/s with 3 sources, and 2.6 million with 8.
+
+`auto` also chose `coded` whenever updates were rare. That assumed a low rate of events, but it also held for any rate of unlabelled events and for a frozen model, and no run was then dispatched early.
+In `NoisyCluster` with 8 sources at label share 0.02, a fifth to a quarter of the updates were coded, and the median with all nodes stalled was 28 to 29 ms instead of 26. From three sources on, `auto` no longer chooses it.
+Two sources never dispatch early, and keep both choices.
 
 ## Faults
 

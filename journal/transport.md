@@ -1,5 +1,7 @@
 # The transport between nodes, and the processor's process
 
+> Superseded, wholly or in part, by [role-loop.md](role-loop.md).
+
 The threads and buffers of this entry were later replaced by [the role's own loop](role-loop.md).
 
 All figures are from loopback on a 32-core AMD EPYC virtual machine with JDK 25. It was busy with

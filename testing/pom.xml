@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.ecstream</groupId>
     <artifactId>ecstream-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
 
   <artifactId>ecstream-testing</artifactId>

@@ -10,11 +10,13 @@ import numpy as np
 
 import doctor
 import workload
+from check_backlog import check_backlog
 from check_backup import check_backup, join_histories
 from check_model import check_model
 from check_producers import check_delivery, check_real_time_order
 from check_readers import check_partial_reads, check_unfiltered_reads, select_records
 from history import History, load_history, read_table
+from timing import measure_faults
 
 
 def check_history(history: History, directory: Path) -> None:
@@ -22,11 +24,16 @@ def check_history(history: History, directory: Path) -> None:
     check_real_time_order(history)
     check_unfiltered_reads(history)
     check_partial_reads(history)
-    early = read_table(directory / "early-batches.csv", ["pid", "used", "repeated", "time"])
+    counters = read_table(directory / "counters.csv", ["name", "pid", "count", "time"])
     summary = check_model(history) | {
         "results": len(history.results),
         "batches": history.results["batch"].nunique(),
-        "early_batches": early.groupby("pid")[["used", "repeated"]].max().sum().to_dict(),
+        "counters": counters.groupby(["name", "pid"])["count"]
+        .max()
+        .groupby("name")
+        .sum()
+        .to_dict(),
+        "floods": check_backlog(history),
         "producer_records": history.sends["kind"].value_counts().to_dict(),
         "java_refusals": int(select_records(history.sends, "refusals")["end"].sum()),
         "changes": history.changes["kind"].value_counts().to_dict(),
@@ -35,6 +42,9 @@ def check_history(history: History, directory: Path) -> None:
         "reader_records": history.positions["kind"].value_counts().to_dict(),
     }
     print(directory.name, json.dumps(summary), flush=True)
+    timings = measure_faults(history)
+    timings.to_csv(directory / "timings.csv", index=False)
+    print(timings.to_string(index=False, na_rep="", float_format="{:.0f}".format), flush=True)
 
 
 def write_replay_files(history: History, directory: Path) -> None:
@@ -48,6 +58,7 @@ def write_replay_files(history: History, directory: Path) -> None:
         values = {
             "job-update": f"={directory.parent}/job-{argument}.json",
             "rollback": f"={argument}",
+            "promotion": f"={directory.parent}/promoted-{batch}-{argument}.json",
         }
         arguments.append(f"--{kind}={batch}{values.get(kind, '')}")
     (directory / "replay-arguments").write_text(shlex.join(arguments) + "\n")
@@ -66,6 +77,8 @@ def main() -> None:
         doctor.check_detection(original, doctor.list_producer_cases(original))
         doctor.check_detection(original, doctor.list_reader_cases(original))
         doctor.check_detection(original, doctor.list_model_cases(original))
+        doctor.check_detection(original, doctor.list_backlog_cases(original))
+        doctor.check_detection(original, doctor.list_timing_cases(original))
     if not (directory / "backup").exists():
         return
     restored = read_table(directory / "restored.csv")

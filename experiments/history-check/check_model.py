@@ -9,8 +9,8 @@ from history import History, require_condition
 from reference import Trainer
 
 
-def check_model(history: History) -> dict[str, float]:
-    """P4 and P6. Returns the largest relative error, and the size of the last hashed table."""
+def check_model(history: History) -> dict[str, object]:
+    """P4 and P6. Returns figures for the summary."""
     results, changes = history.results, history.changes
     batches = results["batch"].to_numpy()
     largest_batch = results["batch"].value_counts().max()
@@ -20,9 +20,17 @@ def check_model(history: History) -> dict[str, float]:
         require_condition(np.array_equal(first_offsets, changes["offset"]), "P4 offset of a change")
     trainer = Trainer(history.jobs, set(changes["argument"][changes["kind"] == "rollback"]))
     max_error = 0.0
+    omitted_counts = []
     for index, (start, end) in enumerate(pairwise([0, *changes["offset"], len(results)])):
         if index > 0:
-            trainer.apply_change(changes["kind"][index - 1], changes["argument"][index - 1])
+            kind, argument, batch = changes[["kind", "argument", "batch"]].to_numpy()[index - 1]
+            if kind == "promotion":
+                export = history.promoted_models[f"promoted-{batch}-{argument}.json"]
+                omitted_counts.append(trainer.count_omitted_updates(export))
+                trainer.promote_challenger(export)
+                require_condition(trainer.version == argument, "P4 version of a promotion")
+            else:
+                trainer.apply_change(kind, argument)
         if start == end:
             continue
         part = results[start:end].reset_index(drop=True)
@@ -37,4 +45,8 @@ def check_model(history: History) -> dict[str, float]:
         require_condition(not len(wrong_offsets), f"P6 probability at offsets {wrong_offsets[:5]}")
         max_error = max(max_error, errors.max())
     weight_count = int(np.count_nonzero(trainer.model.hashed_weights))
-    return {"max_relative_error": max_error, "nonzero_hashed_weights": weight_count}
+    return {
+        "max_relative_error": max_error,
+        "nonzero_hashed_weights": weight_count,
+        "last_updates_omitted_by_promotions": omitted_counts,
+    }

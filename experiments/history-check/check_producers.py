@@ -52,16 +52,29 @@ def check_delivery(history: History) -> None:
         require_condition(is_expected, f"P2 event of a fenced instance of producer {key}")
 
 
+def compute_event_ids(records: pd.DataFrame, sequences: Integers) -> Integers:
+    producers, instances = records["producer"].to_numpy(), records["instance"].to_numpy()
+    event_ids: Integers = producers << PRODUCER_SHIFT | instances << INSTANCE_SHIFT | sequences
+    return event_ids
+
+
+def find_acknowledged_offsets(history: History) -> pd.DataFrame:
+    """Returns the acknowledgements in the order of time, each with the offset of its last event."""
+    acks = history.sends[history.sends["kind"] == "ack"].sort_values("time")
+    event_ids = compute_event_ids(acks, acks["end"].to_numpy() - 1)
+    return acks.assign(
+        offset=pd.Index(history.results["event_id"]).get_indexer(pd.Index(event_ids))
+    )
+
+
 def check_real_time_order(history: History) -> None:
     """P3: a send that starts after an acknowledgement is in a later micro-batch."""
     batches = history.results.set_index("event_id")["batch"]
     require_condition(batches.is_monotonic_increasing, "P3 batch numbers")
     timeline = history.sends[history.sends["kind"].isin(["send", "ack"])].sort_values("time")
     is_ack = (timeline["kind"] == "ack").to_numpy()
-    event_ids = (
-        timeline["producer"].to_numpy() << PRODUCER_SHIFT
-        | timeline["instance"].to_numpy() << INSTANCE_SHIFT
-        | np.where(is_ack, timeline["end"] - 1, timeline["start"])
+    event_ids = compute_event_ids(
+        timeline, np.where(is_ack, timeline["end"] - 1, timeline["start"])
     )
     # NaN for a send that was not committed.
     record_batches = batches.reindex(event_ids).to_numpy(float)

@@ -66,7 +66,8 @@ def check_unfiltered_reads(history: History) -> None:
         steps = np.diff(read["offset"])
         is_contiguous = steps <= 1 if name == "python-lagging" else steps == 1
         require_condition(is_contiguous.all(), f"P2 gap or repeat in {name}")
-        if name.startswith("read-file"):
+        require_condition(len(read), f"P2 no result in {name}")
+        if name.startswith(("read-file", "read-side")):
             is_complete = read["offset"].iloc[-1] == len(history.results) - 1
             require_condition(is_complete, f"P2 end of {name}")
 

@@ -23,11 +23,12 @@ from ecstream import (
 )
 
 import workload
-from cluster import TIMEOUT_SECONDS
+from installation import TIMEOUT_SECONDS
 
 # Per producer: the largest event count of a send, the mean interval in s, and the timeout in s.
-BULK_PROFILES = {0: (300, 0.3, 600), 1: (5000, 3, 600), 2: (60, 0.05, 600), 3: (200, 0.2, 0.4)}
-SMALL_PROFILES = {index: (4, 0.4, 0.3 if index % 4 == 0 else 600) for index in range(10, 26)}
+BULK_PROFILES = {0: (300, 0.3, 600), 1: (5000, 3, 600), 2: (120, 0.1, 600), 3: (200, 0.2, 0.4)}
+SMALL_PROFILES = {index: (4, 1, 0.3 if index % 4 == 0 else 600) for index in range(10, 18)}
+REPEATED_COUNT = 10_000
 FILE_LOCK = threading.Lock()
 
 
@@ -102,8 +103,8 @@ def run_small_producers(context: Context) -> None:
 def run_subscriber(context: Context, is_lagging: bool) -> None:
     """Reads until stopped, and opens the subscription again every few seconds.
 
-    The live subscriber continues with its token. The lagging one commits half of what it has read,
-    and reads the rest again.
+    The live subscriber continues with its token. The lagging one commits only a part of what it has
+    read, and reads the rest again.
     """
     name = "lagging" if is_lagging else "live"
     offset, token = None, ""
@@ -116,11 +117,14 @@ def run_subscriber(context: Context, is_lagging: bool) -> None:
                 while time.monotonic() < deadline:
                     if results := subscriber.poll(0.3, min_count=200_000):
                         append_results(context.directory / f"python-{name}.csv", results)
+                        if len(results) > REPEATED_COUNT:
+                            deadline += 1
                         if not is_lagging:
                             offset, token = subscriber.next_offset, subscriber.history_token
                             subscriber.commit(offset)
                 if is_lagging:
-                    subscriber.commit((first_offset + subscriber.next_offset) // 2)
+                    count = min(REPEATED_COUNT, (subscriber.next_offset - first_offset + 1) // 2)
+                    subscriber.commit(subscriber.next_offset - count)
         except UnknownOutcomeError:
             continue
 

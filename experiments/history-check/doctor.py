@@ -2,11 +2,13 @@
 
 import copy
 from collections.abc import Callable, Iterator
+from functools import partial
 from typing import Any
 
 import numpy as np
 import pandas as pd
 
+from check_backlog import check_backlog
 from check_model import check_model
 from check_producers import check_delivery, check_real_time_order
 from check_readers import (
@@ -15,8 +17,9 @@ from check_readers import (
     list_matching_offsets,
     select_records,
 )
-from history import History, ViolationError
-from workload import INSTANCE_SHIFT
+from history import History, ViolationError, require_condition
+from timing import measure_faults
+from workload import FLOOD_PRODUCER, INSTANCE_SHIFT, PROBE_PRODUCER
 
 Check = Callable[[History], object]
 # The name, the replaced field of the history, its value, the check, and the start of its message.
@@ -65,6 +68,9 @@ def list_reader_cases(history: History) -> Iterator[Case]:
     flipped = replace_cell(lagging, 0, "probability", np.nextafter(lagging["probability"][0], 2))
     reads = {"python-lagging": flipped}
     yield "flipped bit", "reads", reads, check_unfiltered_reads, "P2 different"
+    side = history.reads["read-side-1"]
+    yield "empty sink", "reads", {"read-side-1": side[:0]}, check_unfiltered_reads, "P2 no result"
+    yield "short sink", "reads", {"read-side-1": side[:-1]}, check_unfiltered_reads, "P2 end"
     # Readers 0 to 3 are the shards of one subscription, and the last reader has a filter.
     shard_row = rows.index[rows["reader"] == 0][100]
     filter_row = rows.index[rows["reader"] == rows["reader"].max()][10]
@@ -101,11 +107,47 @@ def list_model_cases(history: History) -> Iterator[Case]:
     rollback = select_records(changes[changes["argument"] >= 2], "rollback").index[0]
     other_version = add_to_cell(changes, rollback, "argument", -2)
     yield "rollback to another version", "changes", other_version, check_model, "P6 probability"
+    if history.promoted_models:
+        exports = {
+            name: export | {"intercept": export["intercept"] + 1e-7}
+            for name, export in history.promoted_models.items()
+        }
+        yield "other promoted model", "promoted_models", exports, check_model, "P6 probability"
     if history.is_hashed:
         jobs = copy.deepcopy(history.jobs)
         for job in jobs:
             job["hash_bits"] -= 1
         yield "smaller hashed table", "jobs", jobs, check_model, "P6 probability"
+
+
+def list_backlog_cases(history: History) -> Iterator[Case]:
+    floods, refusals = history.floods, history.refusals
+    if floods.empty:
+        return
+    smaller = floods.assign(bound=floods["backlog_bytes"] * 3 // 4, backlog_bytes=0)
+    yield "excess that the metric hides", "floods", smaller, check_backlog, "P7 bound:"
+    larger = floods.assign(backlog_bytes=floods["bound"] + 1)
+    yield "excess in the metric", "floods", larger, check_backlog, "P7 bound in"
+    others = refusals[refusals["producer"] != FLOOD_PRODUCER]
+    yield "flood without a refusal", "refusals", others, check_backlog, "P7 refusal"
+    refusal = [PROBE_PRODUCER, "backlog.max_bytes", floods["start_time"][0]]
+    unfair = pd.concat([refusals, pd.DataFrame([refusal], columns=refusals.columns)])
+    yield "quiet producer refused first", "refusals", unfair, check_backlog, "P7 order"
+
+
+def list_timing_cases(history: History) -> Iterator[Case]:
+    """Pauses the deliveries in the last fault, for longer than any fault may take."""
+
+    def report_figure(column: str, doctored: History) -> None:
+        doctored.faults = history.faults[-1:].assign(time=np.iinfo(np.int64).max)
+        figure = measure_faults(doctored)[column][0]
+        require_condition(figure < 1_000_000, f"{column} is {figure}")
+
+    times = history.deliveries["time"]
+    is_delayed = times > history.faults["start_time"].iloc[-1]
+    delayed = history.deliveries.assign(time=times + is_delayed * 1000 * 10**9)
+    for column in ("output_gap_ms", "latency_ms"):
+        yield "pause of 1,000 s", "deliveries", delayed, partial(report_figure, column), column
 
 
 def list_backup_cases(later: History, check: Check) -> Iterator[Case]:

@@ -3,6 +3,7 @@
 import json
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import pandas as pd
 
@@ -10,6 +11,7 @@ import workload
 from workload import Job
 
 RESULT_COLUMNS = ["offset", "batch", "model_version", "stream", "event_id", "label", "probability"]
+FLOOD_COLUMNS = ["bound", "backlog_bytes", "resident_bytes", "start_time", "time"]
 
 
 class ViolationError(Exception):
@@ -24,6 +26,8 @@ def require_condition(condition: object, message: str) -> None:
 @dataclass
 class History:
     jobs: list[Job]
+    # The exports of the promoted models, by file name.
+    promoted_models: dict[str, dict[str, Any]]
     # The results of a `consume` from offset 0, and what every other unfiltered reader has received.
     results: pd.DataFrame
     reads: dict[str, pd.DataFrame]
@@ -32,6 +36,12 @@ class History:
     # Of the filtered subscriptions and shards.
     rows: pd.DataFrame
     positions: pd.DataFrame
+    # Of TimedClients.java.
+    deliveries: pd.DataFrame
+    refusals: pd.DataFrame
+    # Each ends at its `time`.
+    faults: pd.DataFrame
+    floods: pd.DataFrame
 
     @property
     def is_hashed(self) -> bool:
@@ -45,7 +55,7 @@ def read_table(path: Path, names: list[str] | None = None) -> pd.DataFrame:
 
 def read_tables(directory: Path, pattern: str, names: list[str]) -> pd.DataFrame:
     tables = [read_table(path, names) for path in sorted(directory.glob(pattern))]
-    return pd.concat(tables, ignore_index=True)
+    return pd.concat(tables, ignore_index=True) if tables else pd.DataFrame(columns=names)
 
 
 def load_history(directory: Path) -> History:
@@ -54,10 +64,15 @@ def load_history(directory: Path) -> History:
     reads |= {path.stem: read_table(path, RESULT_COLUMNS) for path in directory.glob("python-*")}
     return History(
         [json.loads(path.read_text()) for path in job_paths],
+        {path.name: json.loads(path.read_text()) for path in directory.parent.glob("promoted-*")},
         reads.pop("read-file-4"),
         reads,
         read_tables(directory, "sends-*", ["producer", "instance", "kind", "start", "end", "time"]),
         read_tables(directory, "changes.csv", ["kind", "argument", "batch", "offset", "time"]),
         read_tables(directory, "rows-*", [*RESULT_COLUMNS, "reader", "instance"]),
         read_tables(directory, "positions-*", ["reader", "instance", "kind", "offset", "time"]),
+        read_tables(directory, "deliveries.csv", ["offset", "time"]),
+        read_tables(directory, "refusals.csv", ["producer", "problem", "time"]),
+        read_tables(directory, "faults.csv", ["fault", "load_average", "start_time", "time"]),
+        read_tables(directory, "floods.csv", FLOOD_COLUMNS),
     )

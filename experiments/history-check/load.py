@@ -4,6 +4,7 @@ import argparse
 import multiprocessing
 import os
 import subprocess
+import time
 from pathlib import Path
 from typing import cast
 
@@ -11,10 +12,24 @@ from ecstream import ClientConfig
 
 import clients
 import workload
-from cluster import COMMAND, TIMEOUT_SECONDS, Cluster, wait_until
+from cluster import Cluster, wait_until
+from installation import COMMAND, ROOT, TIMEOUT_SECONDS
 
 FILE_EVENT_COUNT = 60_000
 FILE_RATE = 150
+
+
+def restart_command(command: subprocess.Popen[bytes]) -> subprocess.Popen[bytes]:
+    command.kill()
+    command.wait()
+    return subprocess.Popen(command.args)
+
+
+def read_last_offset(path: Path) -> int:
+    """Returns the first field of the last complete line."""
+    with path.open("rb") as file:
+        file.seek(max(0, path.stat().st_size - 1000))
+        return int(file.read().rsplit(b"\n", 2)[1].split(b",")[0])
 
 
 class Load:
@@ -24,6 +39,7 @@ class Load:
         directory.mkdir()
         self.directory = directory
         self.options = options
+        self.cluster = cluster
         self.config = cluster.config
         spawner = multiprocessing.get_context("spawn")
         self.context = context = clients.Context(
@@ -48,12 +64,14 @@ class Load:
         ]
         for process in [self.readers, *self.processes]:
             process.start()
-        self.java = self.start_java_clients()
+        self.java = self.start_java("JavaClients", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC")
+        self.timed_java = self.start_java("TimedClients", "-XX:+UseZGC")
         self.file_producers: dict[int, subprocess.Popen[bytes]] = {}
         self.consumers: list[subprocess.Popen[bytes]] = []
+        self.initial_epochs = self.sum_file_epochs()
         self.start_commands()
 
-    def start_java_clients(self) -> subprocess.Popen[bytes]:
+    def start_java(self, main_class: str, *options: str) -> subprocess.Popen[bytes]:
         config = ClientConfig.read_file(self.config)
         readers = [
             f"{index}:{reader['subscription']}:{-1 if reader['shard'] is None else reader['shard']}"
@@ -67,18 +85,19 @@ class Load:
             "directory": self.directory,
             "firstInstance": self.context.first_instance,
             "producerCount": self.options.java_producers,
+            "rate": self.options.rate,
             "jobCount": workload.JOB_COUNT,
             "readers": ",".join(readers),
         }
         return subprocess.Popen(
             [
                 Path(os.environ["JAVA_HOME"]) / "bin" / "java",
-                *("-Xmx1g", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"),
+                *("-Xmx768m", *options),
                 *("-XX:ActiveProcessorCount=4", "--enable-native-access=ALL-UNNAMED"),
                 "--sun-misc-unsafe-memory-access=allow",
-                *("--class-path", COMMAND.parents[1] / "target" / "launch" / "lib" / "*"),
+                *("--class-path", f"{ROOT}/classes:{ROOT}/lib/*"),
                 *(f"-D{name}={value}" for name, value in properties.items()),
-                Path(__file__).with_name("java") / "JavaClients.java",
+                main_class,
             ],
             stdin=subprocess.PIPE,
             bufsize=0,
@@ -98,6 +117,19 @@ class Load:
             output_path = self.directory / f"read-file-{index}.csv"
             self.consumers.append(subprocess.Popen([*arguments, "--output", output_path]))
 
+    def restart_commands(self) -> None:
+        """Kills each `produce` and `consume`, and runs it again."""
+        self.consumers = list(map(restart_command, self.consumers))
+        self.file_producers = {i: restart_command(p) for i, p in self.file_producers.items()}
+
+    def set_mode(self, mode: str) -> None:
+        """Sends a line to TimedClients.java."""
+        assert self.timed_java.stdin
+        self.timed_java.stdin.write(f"{mode}\n".encode())
+
+    def list_commands(self) -> list[subprocess.Popen[bytes]]:
+        return [self.java, self.timed_java, *self.consumers, *self.file_producers.values()]
+
     def record_file_send(self, index: int, kind: str, end: int) -> None:
         clients.append_record(self.directory / f"sends-{index}.csv", index, 0, kind, 0, end)
 
@@ -107,7 +139,7 @@ class Load:
 
     def check_clients(self) -> None:
         """Raises if any client has failed."""
-        for command in [self.java, *self.consumers, *self.file_producers.values()]:
+        for command in self.list_commands():
             if command.poll():
                 raise RuntimeError(f"{command.args!r:.200} has exited with {command.returncode}")
         for process in [self.readers, *self.processes]:
@@ -122,6 +154,7 @@ class Load:
         self.check_clients()
         self.context.stop_event.set()
         self.java.stdin.write(b"stop\n")
+        self.set_mode("stop")
         for index, producer in list(self.file_producers.items()):
             del self.file_producers[index]
             producer.kill()
@@ -136,8 +169,7 @@ class Load:
             consumer.wait()
             arguments = [*cast(list[str], consumer.args), "--until-end"]
             subprocess.run(arguments, check=True, timeout=TIMEOUT_SECONDS)
-        last_line = (self.directory / "read-file-4.csv").read_bytes().rsplit(b"\n", 2)[1]
-        self.context.end_offset.value = int(last_line.split(b",")[0]) + 1
+        self.context.end_offset.value = read_last_offset(self.directory / "read-file-4.csv") + 1
         self.java.stdin.write(b"%d\n" % self.context.end_offset.value)
         self.java.wait(TIMEOUT_SECONDS)
         wait_until("exit of the Python readers", lambda: not self.readers.is_alive())
@@ -146,13 +178,29 @@ class Load:
     def have_producers_stopped(self) -> bool:
         self.check_clients()
         is_python_running = any(process.is_alive() for process in self.processes)
-        return not is_python_running and (self.directory / "java-stopped").exists()
+        has_java_stopped = (self.directory / "java-stopped").exists()
+        return not is_python_running and has_java_stopped and self.timed_java.poll() is not None
 
     def kill_clients(self) -> None:
         for process in [self.readers, *self.processes]:
             process.kill()
-        for command in [self.java, *self.file_producers.values(), *self.consumers]:
+        for command in self.list_commands():
             command.kill()
+
+    def sum_file_epochs(self) -> int:
+        """Returns a number that grows whenever a `produce` opens its id."""
+        with self.cluster.open_admin() as admin:
+            return sum(1 + producer.epoch for producer in admin.list_producers("csv-"))
+
+    def wait_for_commands(self) -> None:
+        """A `produce` that is still starting exits if the cluster is down for 30 s."""
+        wait_until(
+            "opening by `produce`",
+            lambda: (
+                self.sum_file_epochs() > self.initial_epochs
+                or all(producer.poll() is not None for producer in self.file_producers.values())
+            ),
+        )
 
     def wait_for_progress(self) -> None:
         """Waits for the acknowledgement of a new request, and then for more results."""
@@ -160,6 +208,23 @@ class Load:
         self.wait_for_growth(self.directory / "sends-2.csv", 150)
         self.wait_for_growth(self.directory / "python-live.csv", 1)
         self.wait_for_growth(self.directory / "rows-java.csv", 1)
+
+    def wait_for_drain(self) -> None:
+        """P9: waits until the timed subscriber has what was committed at most 1 s earlier."""
+
+        def is_drained() -> bool:
+            self.check_clients()
+            end_offset = max(s.position + s.lag for s in admin.list_subscriptions())
+            deadline = time.monotonic() + 1
+            while read_last_offset(self.directory / "deliveries.csv") < end_offset:
+                if time.monotonic() > deadline:
+                    return False
+                time.sleep(0.05)
+            return True
+
+        self.wait_for_growth(self.directory / "deliveries.csv", 100)
+        with self.cluster.open_admin() as admin:
+            wait_until("drain of the backlog", is_drained)
 
     def wait_for_growth(self, path: Path, byte_count: int) -> None:
         def measure_size() -> int:

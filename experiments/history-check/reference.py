@@ -38,8 +38,8 @@ class Model:
     intercept: float
     # The last one stays 0, and stands for every missing term.
     hashed_weights: Floats
-    # By value of the column that expires, in the order of each value's latest label.
-    regions: dict[str, int]
+    # By CRC-32 of a value of the column that expires, in the order of each one's latest label.
+    regions: dict[int, int]
 
     def convert_to_job(self, job: Job) -> None:
         """`job` must add no feature, and keep the layout of the hashed weights."""
@@ -70,7 +70,7 @@ class HashedTerms:
         self.region_count = expiring["keep_latest"]
         self.region_size: int = self.half_size // self.region_count // 8 * 8
         self.weights, self.regions = model.hashed_weights, model.regions
-        self.values = events[expiring["name"]].tolist()
+        self.values = [zlib.crc32(text.encode()) for text in events[expiring["name"]].tolist()]
         terms = [[column["name"]] for column in columns] + job["crosses"]
         self.is_expiring = np.array([expiring["name"] in term for term in terms])
         self.offsets = np.array(
@@ -116,6 +116,45 @@ class HashedTerms:
         self.weights[-1] = 0
 
 
+class ModelRun:
+    """Scores some events with `model`, and updates that in place."""
+
+    def __init__(self, model: Model, events: pd.DataFrame) -> None:
+        self.model = model
+        numeric = list_numeric_features(model.job)
+        self.features = np.nan_to_num(
+            np.column_stack([(events[f["name"]] - f["offset"]) / f["scale"] for f in numeric])
+        )
+        clip = model.job["optimizer"]["gradient_clip"]
+        self.clip_factors = clip / np.maximum(clip, np.abs(self.features).max(axis=1))
+        self.labels = events["label"].to_numpy()
+        self.terms = HashedTerms(model, events) if "crosses" in model.job else None
+
+    def predict_rows(self, rows: Integers) -> Floats:
+        margins = self.features[rows] @ self.model.weights + self.model.intercept
+        if self.terms:
+            margins += self.model.hashed_weights[self.terms.find_indexes(rows)].sum(axis=1)
+        probabilities: Floats = 1 / (1 + np.exp(-margins))
+        return probabilities
+
+    def train_rows(self, rows: Integers, probabilities: Floats) -> None:
+        model = self.model
+        rate, l2 = (model.job["optimizer"][key] for key in ("learning_rate", "l2"))
+        residuals = (probabilities - self.labels[rows]) * self.clip_factors[rows]
+        model.weights -= rate * (residuals @ self.features[rows] + len(rows) * l2 * model.weights)
+        model.intercept -= rate * residuals.sum()
+        if self.terms:
+            self.terms.update_weights(rows, residuals, rate, l2)
+
+
+def create_promoted_job(job: Job) -> Job:
+    """Returns `job` with the optimizer of its first challenger, if it has one."""
+    promoted = dict(job)
+    for challenger in promoted.pop("challengers", [])[:1]:
+        promoted["optimizer"] = job["optimizer"] | challenger["optimizer"]
+    return promoted
+
+
 class Trainer:
     """Applies micro-batches and changes in their order."""
 
@@ -128,6 +167,37 @@ class Trainer:
         self.is_frozen = False
         self.kept_versions = kept_versions
         self.kept_models = {0: copy.deepcopy(self.model)}
+        self.restart_challenger()
+
+    def restart_challenger(self) -> None:
+        self.challenger = copy.deepcopy(self.model)
+        self.challenger.job = create_promoted_job(self.model.job)
+        self.challenger_intercepts: list[float] = []
+
+    def count_omitted_updates(self, export: Job) -> int | None:
+        """Returns by how many updates `export` is behind the challenger of this trainer.
+
+        None means that it is no version of that one, as after a restart of both training sinks.
+        """
+        errors = np.abs(np.array(self.challenger_intercepts[::-1]) - export["intercept"])
+        return int(errors.argmin()) if (errors < 1e-12).any() else None
+
+    def promote_challenger(self, export: Job) -> None:
+        job = create_promoted_job(self.model.job)
+        features = zip(export["features"], export["weights"], strict=True)
+        weights = {feature["name"]: weight for feature, weight in features}
+        values = export.get("latest_values", [])
+        label_numbers = export["state"]["optimizer_state"][-len(values) :]
+        regions = sorted(range(len(values)), key=label_numbers.__getitem__)
+        self.model = Model(
+            job,
+            np.array([weights[feature["name"]] for feature in list_numeric_features(job)]),
+            export["intercept"],
+            np.array([*export.get("hashed_weights", []), 0.0]),
+            {values[region] - 2**40: region for region in regions if values[region]},
+        )
+        self.advance_version()
+        self.restart_challenger()
 
     def advance_version(self) -> None:
         self.version += 1
@@ -143,33 +213,22 @@ class Trainer:
             self.model = copy.deepcopy(self.kept_models[argument])
         self.model.convert_to_job(job)
         self.advance_version()
+        self.restart_challenger()
 
     def score_events(self, events: pd.DataFrame, batches: Integers) -> tuple[Floats, Integers]:
         """Returns the probabilities and model versions of `events`, and trains on them."""
-        model = self.model
-        optimizer = model.job["optimizer"]
-        rate, l2, clip = (optimizer[key] for key in ("learning_rate", "l2", "gradient_clip"))
-        numeric = list_numeric_features(model.job)
-        features = np.nan_to_num(
-            np.column_stack([(events[f["name"]] - f["offset"]) / f["scale"] for f in numeric])
-        )
-        clip_factors = clip / np.maximum(clip, np.abs(features).max(axis=1))
-        labels = events["label"].to_numpy()
-        terms = HashedTerms(model, events) if "crosses" in model.job else None
         probabilities, versions = np.empty(len(events)), np.empty(len(events), np.int64)
+        served = ModelRun(self.model, events)
+        challenger = ModelRun(self.challenger, events) if "challengers" in self.model.job else None
+        is_labelled = events["label"].notna().to_numpy()
         for start, end in pairwise([0, *(np.flatnonzero(np.diff(batches)) + 1), len(events)]):
             rows = np.arange(start, end)
-            margins = features[rows] @ model.weights + model.intercept
-            if terms:
-                margins += model.hashed_weights[terms.find_indexes(rows)].sum(axis=1)
-            probabilities[rows], versions[rows] = 1 / (1 + np.exp(-margins)), self.version
-            rows = rows[~np.isnan(labels[rows])]
+            probabilities[rows], versions[rows] = served.predict_rows(rows), self.version
+            rows = rows[is_labelled[rows]]
             if len(rows) and not self.is_frozen:
-                residuals = (probabilities[rows] - labels[rows]) * clip_factors[rows]
-                gradient = residuals @ features[rows] + len(rows) * l2 * model.weights
-                model.weights -= rate * gradient
-                model.intercept -= rate * residuals.sum()
-                if terms:
-                    terms.update_weights(rows, residuals, rate, l2)
+                served.train_rows(rows, probabilities[rows])
                 self.advance_version()
+                if challenger:
+                    challenger.train_rows(rows, challenger.predict_rows(rows))
+                    self.challenger_intercepts.append(self.challenger.intercept)
         return probabilities, versions

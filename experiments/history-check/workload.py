@@ -19,6 +19,11 @@ FILE_PRODUCERS = (4, 5)
 # Higher producers repeat rows of this one, so that the Java clients need no generator.
 POOL_PRODUCER = 6
 POOL_SIZE = 1 << 16
+# Of TimedClients.java, whose steady producers follow these.
+PROBE_PRODUCER = 50
+FLOOD_PRODUCER = 51
+# The targets of faults for which P8 has limits.
+SINGLE_TARGETS = ("source", "sink", "trainer", "controller", "leader")
 LABEL_SHARES = np.array([0.0, 0.02, 1.0, 0.3, 0.1, 0.5, 0.1])
 NUMERIC_FEATURES = [
     {"name": "time", "offset": 1.7e9, "scale": 1e6},
@@ -34,7 +39,7 @@ NUMERIC_FEATURES = [
 JOB_COUNT = 7
 
 
-def create_job(hash_bits: int, index: int = 0) -> Job:
+def create_job(hash_bits: int, index: int = 0, has_challengers: bool = False) -> Job:
     """Later jobs lack `count`, and differ in order, scaling, learning rate and crosses."""
     features: list[dict[str, Any]] = [
         {**f, "offset": 3.0 * index, "scale": 50.0 + index} if f["name"] == "price" else f
@@ -46,6 +51,12 @@ def create_job(hash_bits: int, index: int = 0) -> Job:
         "optimizer": {"type": "sgd", "learning_rate": rate, "l2": 0.001, "gradient_clip": 4.0},
         "batch": {"max_events": 100},
     }
+    if has_challengers:
+        # ModelChanger.java promotes the first.
+        job["challengers"] = [
+            {"name": "fast", "optimizer": {"learning_rate": 0.003}},
+            {"name": "other", "optimizer": {"type": "adagrad"}},
+        ]
     if hash_bits:
         features += [
             {"name": "customer", "hashed": True},
@@ -64,7 +75,7 @@ def list_readers() -> list[dict[str, Any]]:
     subscriptions: list[tuple[str, dict[str, Any]]] = [
         ("java", {"shards": 4}),
         ("java", {"shards": 17, "unlabelled_only": True}),
-        ("python", {"shards": 3, "stream_prefixes": ["depot-2-", "depot-6-2"]}),
+        ("python", {"shards": 2, "stream_prefixes": ["depot-2-", "depot-6-22"]}),
         ("java", {"streams": ["no-such-stream"]}),
     ]
     for index in range(104):
@@ -74,7 +85,7 @@ def list_readers() -> list[dict[str, Any]]:
             "stream_prefixes": [f"depot-{producer}-{7 + index % 40}"] if index % 2 else [],
             "unlabelled_only": index % 3 == 0,
         }
-        subscriptions.append(("python" if index < 4 else "java", options))
+        subscriptions.append(("python" if index < 1 else "java", options))
     return [
         {"client": client, "subscription": f"part-{index}", "options": options, "shard": shard}
         for index, (client, options) in enumerate(subscriptions)

@@ -40,6 +40,7 @@ END
   local java=("$JAVA_HOME/bin/java" -Xms2g -Xmx2g -XX:MaxGCPauseMillis=20 -cp 'target/broker/*')
   "${java[@]}" kafka.tools.StorageTool format -t test -c "$work_directory/$name.properties" \
     &>"$work_directory/$name.log"
-  "${java[@]}" kafka.Kafka "$work_directory/$name.properties" &>>"$work_directory/$name.log" &
+  "${java[@]}" "-Xlog:gc:$work_directory/$name.gc" kafka.Kafka "$work_directory/$name.properties" \
+    &>>"$work_directory/$name.log" &
   broker_pid=$!
 }

@@ -24,6 +24,7 @@
 #   --compression NAME         Of the events. Default: lz4
 #   --kill-after SECONDS       Kills the first export that long after its start, and the first import
 #                              6 s later. The stages' means of that step are then invalid
+#   --profile-after SECONDS    Profiles each part for 8 s, that long after the load generator's start
 #   --directory PATH           For the cluster and the logs. Default: target/kafka-measurement
 #   --broker-directory PATH    Default: the same
 set -uo pipefail
@@ -31,7 +32,8 @@ set -uo pipefail
 declare -A options=([host]=127.0.0.1 [brokers]=127.0.0.1 [imports]=127.0.0.1 [exports]=127.0.0.1
   [loads]=127.0.0.1 [cluster-options]='--processors 10' [import-options]='' [export-options]=''
   [join-options]='' [broker-settings]='' [partitions]=32 [replicas]=1 [data]=freight
-  [compression]=lz4 [kill-after]='' [directory]=target/kafka-measurement [broker-directory]='')
+  [compression]=lz4 [kill-after]='' [profile-after]='' [directory]=target/kafka-measurement
+  [broker-directory]='')
 has_separate_hosts=false
 while [[ ${1:-} == --* && -v options[${1#--}] ]] && (($# > 1)); do
   [[ $1 != --host ]] || has_separate_hosts=true
@@ -54,10 +56,12 @@ mkdir -p "${options[directory]}" "${options[broker-directory]:=${options[directo
 work_directory=$(mktemp --directory "$(realpath "${options[directory]}")/run-XXXX")
 broker_directory=$(mktemp --directory "${options[broker-directory]}/broker-XXXX")
 source experiments/kafka/functions.sh
+source experiments/kafka/profiling.sh
 cluster=$work_directory/cluster
 load_class=(-cp "$work_directory/classes:$libraries" KafkaLoad)
 load_command=("${load_java[@]}" "${load_class[@]}")
-timed_load_command=("${load_java[@]}" -Xms4g -Xmx4g -XX:+AlwaysPreTouch "${load_class[@]}")
+timed_load_command=("${load_java[@]}" -Xms6g -Xmx6g -Xmn4g -XX:+AlwaysPreTouch
+  "-Xlog:gc:$work_directory/load.gc" "${load_class[@]}")
 readonly START_TIMEOUT_SECONDS=180 RUN_TIMEOUT_SECONDS=3600 SAMPLE_SECONDS=10
 declare -A first_http_ports=([import]=$((port + 100)) [export]=$((port + 110)) [join]=$((port + 120)))
 declare -A part_pids=() http_addresses=()
@@ -121,7 +125,8 @@ start_own_connectors() {
     http_addresses[$1]+=$address,
     [[ ${hosts[index]} == "$host" ]] || continue
     # shellcheck disable=SC2086
-    $ecstream kafka "$1" "$config" --bootstrap-server "$BROKER" --http-address "$address" \
+    ECSTREAM_JAVA_OPTIONS="${ECSTREAM_JAVA_OPTIONS:-} -Xlog:gc:$work_directory/$1-$index.gc" \
+      $ecstream kafka "$1" "$config" --bootstrap-server "$BROKER" --http-address "$address" \
       ${options[$1-options]} "${@:4}" &>"$work_directory/$1-$index.log" &
     part_pids[$1]+=" $!"
     if [[ ${options[kill-after]} ]] && ((index == 0)); then
@@ -152,6 +157,7 @@ start_sampling() {
 }
 
 report_host() {
+  local log
   echo "cores of $host, every $SAMPLE_SECONDS s:"
   awk -v seconds=$SAMPLE_SECONDS '
     $1 != time { time = $1; sample_count++ }
@@ -167,6 +173,13 @@ report_host() {
         print ""
       }
     }' "$work_directory/ticks" | sort
+  printf 'GC pauses after 20 s, as count/longest ms:'
+  for log in "$work_directory"/*.gc; do
+    awk -v name="$(basename "$log" .gc)" '
+      /Pause/ && substr($1, 2) + 0 > 20 { count++; if ($NF + 0 > longest) longest = $NF + 0 }
+      END { printf " %s %d/%d", name, count, longest }' "$log"
+  done
+  echo
   grep -Evh '/s\)$|^live processes|^\{|^Picked up|retrying' "$work_directory"/*-[0-9].log 2>/dev/null |
     tail -n 3 | cut -c -200
 }
@@ -196,6 +209,10 @@ measure_latency() {
     break
   done
   start_sampling
+  if [[ ${options[profile-after]} ]]; then
+    { sleep "${options[profile-after]}" && profile_parts; } &>/dev/null &
+    helper_pids+=($!)
+  fi
   if [[ -v part_pids[load] ]]; then
     wait "${part_pids[load]}" || status=1
     unset 'part_pids[load]'
@@ -205,6 +222,7 @@ measure_latency() {
     run_load await "$(seq -s, -f done-%g 0 $((${#load_hosts[@]} - 1)))" $RUN_TIMEOUT_SECONDS
   fi
   report_host
+  [[ ! ${options[profile-after]} ]] || report_profiles load broker import export
   # The other hosts still need the brokers to see the end.
   ! $has_separate_hosts || [[ ! -v part_pids[broker] ]] || sleep 10
   return $status
@@ -226,6 +244,7 @@ trap stop_parts EXIT
 $ecstream --version >/dev/null || exit
 "$JAVA_HOME/bin/javac" -proc:none -d "$work_directory/classes" -cp "$libraries" \
   -sourcepath experiments/kafka experiments/kafka/KafkaLoad.java || exit
+[[ ! ${options[profile-after]} ]] || download_profiler || exit
 start_own_brokers
 start_own_nodes &>"$work_directory/cluster.log" || {
   tail "$work_directory/cluster.log" >&2

@@ -27,7 +27,9 @@ for text in "$@"; do
     + " p50/p99.9/max \([.latency_p50_ms, .latency_p999_ms, .latency_max_ms | round_to(1)])"
     + " gap \([.max_output_gap_ms, .max_gap_at_failure_ms, .max_gap_at_rejoin_ms | values | round_to(1)])"
     + " failures \(.failure_count // 0)"
-    + " CPU \(.cpu_seconds_per_million_events | to_entries | map("\(.key[:3]) \(.value | round_to(100))") | join(" "))"
-    + " hedged \(.hedged_batch_count) refused \(.refused_count) wrong \(.wrong_count)"
+    + (if has("recovery_seconds") then " recovery \(.recovery_seconds | round_to(10))" else "" end)
+    + " CPU nodes \(.cpu_seconds_per_million_events | del(.bench) | add | round_to(1000))"
+    + " \(.cpu_seconds_per_million_events | to_entries | map("\(.key[:3]) \(.value | round_to(100))") | join(" "))"
+    + " hedged \(.hedged_batch_count) refused \(.refused_count) missing \(.missing_count) wrong \(.wrong_count)"
     + " steal \(.host_steal_cores | round_to(100))"' "$directory/report.json"
 done

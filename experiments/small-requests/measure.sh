@@ -18,6 +18,13 @@ directory=$(mktemp --directory)
 trap 'bin/ecstream cluster stop "$directory/cluster" 2>/dev/null; rm -rf "$directory"' EXIT
 many=(--producers "$PRODUCERS" --connections "$CONNECTIONS" --request-events 10 --bursts)
 
+# One JVM stands for all the devices. By default its compiler omits the branches that have never run,
+# and their first use at the kill would take 7 cores for over a second (journal/source-failover.md).
+bench_options='-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 -XX:FreqInlineSize=70'
+# With these, its I/O threads need 15% less CPU time.
+bench_options+=' -XX:-UseZGC -XX:+UseParallelGC -XX:ParallelGCThreads=8 -XX:+UseTransparentHugePages'
+bench_options+=' -Dio.netty.leakDetection.level=disabled'
+
 start_cluster() {
   if [[ ! -d $directory/cluster ]]; then
     bin/ecstream bench --data freight --print-job >"$directory/job.yaml" 2>/dev/null
@@ -30,7 +37,8 @@ run_bench() {
   local name=$1
   shift
   start_cluster
-  bin/ecstream bench --config "$directory/cluster/cluster.yaml" --data freight --json --unique-ids \
+  ECSTREAM_JAVA_OPTIONS="$bench_options ${ECSTREAM_JAVA_OPTIONS:-}" \
+    bin/ecstream bench --config "$directory/cluster/cluster.yaml" --data freight --json --unique-ids \
     --warm-up "${warm_up:-$WARM_UP}" --duration "${duration:-$DURATION}" --timeline "${TIMELINE:-/dev/null}" "$@" \
     >"$directory/report.json" 2>"$directory/bench.log" || tail -n 2 "$directory/bench.log"
   jq --raw-output --arg name "$name" '

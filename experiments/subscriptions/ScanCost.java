@@ -5,7 +5,7 @@ import io.ecstream.protocol.EventPacker;
 import io.ecstream.protocol.EventView;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.StreamFilter;
-import io.ecstream.server.metadata.SubscriptionFilter;
+import io.ecstream.server.metadata.subscriptions.SubscriptionFilter;
 import io.ecstream.verify.workload.EventGenerator;
 import io.ecstream.verify.workload.SyntheticData;
 import io.ecstream.verify.workload.Workload;

@@ -29,9 +29,10 @@ final class JavaClients {
         RecordFile rows = new RecordFile(directory.resolve("rows-java.csv"));
         RecordFile positions = new RecordFile(directory.resolve("positions-java.csv"))) {
       List<Thread> writers = new ArrayList<>();
-      var pool = RecordingProducer.readPool(directory.resolveSibling("pool.csv"));
+      var pool = RequestRecorder.readPool(directory.resolveSibling("pool.csv"));
+      var recorder = new RequestRecorder(pool, sends);
       for (int index = 0; index < Integer.getInteger("producerCount"); index++) {
-        var producer = new RecordingProducer(config, index, pool, sends);
+        var producer = new RecordingProducer(config, index, recorder);
         writers.add(startTask(() -> producer.sendEvents(isStopped)));
       }
       var changer = new ModelChanger(createConfig(directory, "admin"), directory, changes);
@@ -72,13 +73,13 @@ final class JavaClients {
     Runtime.getRuntime().halt(1);
   }
 
-  private static void joinThreads(List<Thread> threads) throws InterruptedException {
+  static void joinThreads(List<Thread> threads) throws InterruptedException {
     for (Thread thread : threads) {
       thread.join();
     }
   }
 
-  private static ClientConfig createConfig(Path directory, String identity) {
+  static ClientConfig createConfig(Path directory, String identity) {
     Path tls = directory.resolveSibling("cluster").resolve("tls");
     return new ClientConfig(
         List.of(System.getProperty("sources").split(",")),

@@ -1,6 +1,6 @@
 # A producer repeats requests if all sources become slow together (open)
 
-- **Found by:** An independent reviewer, who compared `test_slow_source.py` with that of 0.3.0. It required zero requests to the second source, which 24ee1cdc loosened.
+- **Found by:** an independent model tester, who compared `test_slow_source.py` with that of 0.3.0. It required zero requests to the second source, which 24ee1cdc loosened.
 - **Symptom:** With two equally slow sources, a producer sends up to 30,000 of its first 40,000 events twice, and none later. No event is committed twice.
 - **Why zero is impossible:** Until its first request to the second source, the producer receives the same messages whether one link is slow or both are. With the test's workload, a request takes 210 ms on a slow link. If only that link is slow, P8's 200 ms therefore requires a request to the other source. 0.3.0 passed because its tests allowed 700 ms.
 - **Not tried:** Making the repeats end sooner. They last until `HedgePolicy`'s baseline, with its time constant of 5 s, has reached the new latency.

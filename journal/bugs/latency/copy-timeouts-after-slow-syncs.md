@@ -1,6 +1,6 @@
 # After a period of slow syncs, two failed copy targets delayed a record by 800 ms
 
-- **Found by** an independent reviewer, who restored 0.3.0's `CopyTimeoutsTest`. It required a source to skip two failed targets within 500 ms after any measured latency, and a933a9a4 had deleted it.
+- **Found by** an independent model tester, who restored 0.3.0's `CopyTimeoutsTest`. It required a source to skip two failed targets within 500 ms after any measured latency, and a933a9a4 had deleted it.
 - **Symptom:** every sync took 800 ms for a minute. The disks recovered, and then a source and a sink paused. The next acknowledgement took 805 ms in the simulation.
 - **Cause:** `HedgePolicy` derives its timeouts from earlier latencies, so each target got 400 ms.
 - **Fix:** a record's first two hedges wait at most 240 ms for a node that sends no message. The same run takes 487 ms.

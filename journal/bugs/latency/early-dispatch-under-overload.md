@@ -6,6 +6,7 @@
   The copies waited behind the pieces, and the producers hedged. Their duplicates changed the micro-batches of half of the runs, which were then dispatched again.
 - **Fix:** A run that leaves requests waiting for credit is dispatched after its commit (`RunCommitter`). Its results wait behind a full window anyway.
 - **Cost:** While producers are throttled, a slow source delays the order as it did in 0.4.0.
+- **Replaced:** The credit now [counts that queue](../../flow-control.md), and throttled runs are dispatched early too.
 - **Test:** `ScaledOverloadTest.anOverloadDoesNotLowerTheOutput`.
 
 Seeds 1 to 4 of the simulation, with 120 producers on links that carry about 17,000 events/s:

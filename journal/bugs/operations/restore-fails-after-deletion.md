@@ -5,4 +5,4 @@
 - **Cause:** A processor watched no file.
 - **Fix:** A processor of `cluster start` exits when its cluster directory is deleted, moved or replaced, as the other roles do with their data.
 - **Test:** `LocalClusterTest.aProcessorExitsWhenItsClusterDirectoryIsReplaced`.
-- **Cost:** One `stat` call per second and processor.
+- **Cost:** One `stat` call per second and processor. From 100 processors on, each checks less often: every 8 s with 400.

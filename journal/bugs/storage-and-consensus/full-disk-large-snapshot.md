@@ -10,7 +10,7 @@
 
 ## What 8 MiB cannot hold
 
-The tester's cursors are zeros, so they compress almost completely. Hashes, which fill the cursors of `produce`, do not.
+The model tester's cursors are zeros, so they compress almost completely. Hashes, which fill the cursors of `produce`, do not.
 
 | Compressed metadata | An empty controller with 8 MiB free |
 | --- | --- |

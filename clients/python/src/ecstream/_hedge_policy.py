@@ -23,6 +23,7 @@ class _Peer:
     latency_nanos: float = _MARGIN_NANOS
     sample_nanos: float = 0
     awaited_since_nanos: float | None = None
+    is_penalized: bool = False
 
 
 def _compute_limit_nanos(latency_nanos: float) -> float:
@@ -66,7 +67,7 @@ class HedgePolicy:
 
     def record_failure(self, index: int, now: int) -> None:
         latency_nanos = max(self._peers[index].latency_nanos, _MAX_FAILURE_TIMEOUT_NANOS)
-        self._peers[index] = _Peer(latency_nanos, now)
+        self._peers[index] = _Peer(latency_nanos, now, is_penalized=True)
 
     def record_stall(self, index: int, stall_nanos: int, now: int) -> None:
         if stall_nanos:
@@ -82,6 +83,9 @@ class HedgePolicy:
     def has_budget(self) -> bool:
         return self._budget_items > 0
 
+    def get_baseline_limit_nanos(self) -> int:
+        return int(_compute_limit_nanos(self._baseline_nanos))
+
     def select_peer(self, candidates: list[int], now: int) -> int:
         latencies = {index: self._get_expected_nanos(index, now) for index in candidates}
         limit_nanos = _compute_limit_nanos(min(latencies.values()))
@@ -95,7 +99,9 @@ class HedgePolicy:
         peer = self._peers[index]
         timeout_nanos = min(_MAX_FAILURE_TIMEOUT_NANOS, _compute_limit_nanos(peer.latency_nanos))
         if min(age_nanos, now - peer.sample_nanos) > max(self._recent_latency_nanos, timeout_nanos):
-            return is_late or age_nanos > _MAX_FAILURE_TIMEOUT_NANOS
+            alternative = self._peers[alternative_index]
+            is_untried = alternative.is_penalized and alternative.awaited_since_nanos is None
+            return is_late or age_nanos > _MAX_FAILURE_TIMEOUT_NANOS or is_untried
         if not (is_late and self.has_budget()):
             return False
         self._budget_items -= item_count

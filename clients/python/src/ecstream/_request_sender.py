@@ -15,6 +15,7 @@ _MAX_ATTEMPT_COUNT = 4096
 _LIMIT_INCREASE_PER_COMMIT = 3
 _MIN_BACKOFF_NANOS = 10_000_000
 _MAX_BACKOFF_NANOS = 100_000_000
+_SILENCE_HEDGE_INTERVAL_NANOS = 1_000_000_000
 
 
 class PendingRequest(NamedTuple):
@@ -58,6 +59,7 @@ class RequestSender:
         self._policy = HedgePolicy(len(source_order))
         self._attempt_limit = _MAX_ATTEMPT_COUNT
         self._sent_sequence = self._backoff_nanos = self._resume_nanos = 0
+        self._next_silence_hedge_nanos = 0
 
     def replace_sources(self, source_order: list[int], now: int) -> None:
         self._policy.add_peers_up_to(max(source_order) + 1, now)
@@ -119,7 +121,7 @@ class RequestSender:
             and not any(self.committed_sequence in other.attempts for other in self.calls.by_rank)
         ):
             self._listener.on_stopped(response)
-        elif not is_committed:
+        elif not is_committed and response.first_sequence >= self.committed_sequence:
             self._handle_refusal(call, response.message, not was_refusing, now)
 
     def handle_close(self, index: int, reason: str, now: int) -> None:
@@ -170,7 +172,9 @@ class RequestSender:
         alternative_index = policy.select_peer(candidates, now)
         assigned = next(call for call in self.calls.by_rank if call is active or call in usable)
         age_nanos = active.get_age_nanos(now)
-        if policy.try_hedge(active.index, alternative_index, age_nanos, len(active.attempts), now):
+        if policy.try_hedge(
+            active.index, alternative_index, age_nanos, len(active.attempts), now
+        ) or self._try_leave_silent_source(now):
             self._activate_source(alternative_index, True, now)
         elif (
             not assigned.attempts
@@ -179,6 +183,14 @@ class RequestSender:
         ):
             index = policy.select_peer([assigned.index, active.index], now)
             self._activate_source(index, False, now)
+
+    def _try_leave_silent_source(self, now: int) -> bool:
+        if now < self._next_silence_hedge_nanos or not self.active_call.is_silent(
+            self._policy.get_baseline_limit_nanos(), now
+        ):
+            return False
+        self._next_silence_hedge_nanos = now + _SILENCE_HEDGE_INTERVAL_NANOS
+        return True
 
     def _activate_source(self, index: int, is_failover: bool, now: int) -> None:
         previous_index = self.active_call.index

@@ -102,6 +102,10 @@ class SourceCall:
     def get_age_nanos(self, now: int) -> int:
         return now - max(self.wait_start_nanos, next(iter(self.attempts.values())).sent_nanos)
 
+    def is_silent(self, timeout_nanos: int, now: int) -> bool:
+        silence_nanos = min(self.get_age_nanos(now), now - self._activity_nanos)
+        return not self._is_responsive(now) and silence_nanos > timeout_nanos
+
     def get_stall_nanos(self, now: int) -> int:
         is_stalled = (
             self._has_heartbeat and self._is_heartbeat_expected() and not self._is_responsive(now)

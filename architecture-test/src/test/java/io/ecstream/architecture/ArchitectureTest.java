@@ -3,12 +3,14 @@ package io.ecstream.architecture;
 import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
@@ -73,6 +75,7 @@ class ArchitectureTest {
           List.of("training", "membership", "tables"),
           List.of("dispatch"),
           List.of("controller", "holder", "scoring"),
+          List.of("challengers"),
           List.of("results", "admin"),
           List.of("backup", "restore"),
           List.of("source", "sink"),
@@ -81,6 +84,10 @@ class ArchitectureTest {
           List.of("node"));
 
   private static final String SERVER = "io.ecstream.server";
+  private static final String METADATA = SERVER + ".metadata";
+  private static final DescribedPredicate<JavaClass> TABLE_PACKAGES =
+      resideInAPackage(METADATA + ".*")
+          .and(not(resideInAnyPackage(METADATA + ".command", METADATA + ".replica")));
   private static final String CORE = "io.ecstream.core..";
   private static final String[] ROLE_PACKAGES = {
     "io.ecstream.server.metadata..",
@@ -89,6 +96,7 @@ class ArchitectureTest {
     "io.ecstream.server.holder..",
     "io.ecstream.server.dispatch..",
     "io.ecstream.server.scoring..",
+    "io.ecstream.server.challengers..",
     "io.ecstream.server.results..",
     "io.ecstream.server.admin..",
     "io.ecstream.server.backup..",
@@ -241,6 +249,23 @@ class ArchitectureTest {
   @Test
   void packagesOfAModuleHaveNoCycles() {
     slices().matching("io.ecstream.(*).(*)..").should().beFreeOfCycles().check(CLASSES);
+    slices().matching("io.ecstream.server.(**)").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  /** A change outside the log would make one replica of the metadata differ from the others. */
+  @Test
+  void onlyTheStateMachineChangesTheMetadataTables() {
+    noClasses()
+        .that(not(resideInAPackage(METADATA + "..")).or(resideInAPackage(METADATA + ".replica")))
+        .should()
+        .callMethodWhere(
+            DescribedPredicate.describe(
+                "the target is a table's method that returns nothing or an Outcome",
+                call ->
+                    TABLE_PACKAGES.test(call.getTargetOwner())
+                        && List.of("void", "Outcome")
+                            .contains(call.getTarget().getRawReturnType().getSimpleName())))
+        .check(CLASSES);
   }
 
   /** Also fails for a subpackage of {@code parent} that is empty or is not in {@code allowed}. */

@@ -15,7 +15,7 @@ import io.ecstream.client.Subscriber;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.ClusterConfigFile;
 import io.ecstream.config.NodeRole;
-import io.ecstream.config.certificates.TlsFiles;
+import io.ecstream.config.certificates.IdentityFiles;
 import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.launcher.ClusterSpec;
 import io.ecstream.launcher.CodeParameters;
@@ -262,7 +262,7 @@ class LimitedCertificateTest {
   /** Sends one request with the limited certificate, and returns the status that ends the call. */
   private static <Q, R> Status callMethod(NodeRole role, MethodDescriptor<Q, R> method, Q request)
       throws IOException {
-    TlsFiles files = Objects.requireNonNull(TlsFiles.findFiles(limitedCluster, "client"));
+    IdentityFiles files = Objects.requireNonNull(IdentityFiles.findFiles(limitedCluster, "client"));
     ManagedChannel channel =
         Grpc.newChannelBuilder(
                 Objects.requireNonNull(limitedCluster.getNodes(role).getFirst().apiAddress()),

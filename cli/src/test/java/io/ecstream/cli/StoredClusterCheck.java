@@ -52,6 +52,8 @@ abstract class StoredClusterCheck {
     Path results = directory.resolve("results.csv");
     List<String> expectedLines = Files.readAllLines(directory.resolve("expected-results.csv"));
     boolean hasJobUpdates = !archive.endsWith("0.2.0.tar.xz");
+    boolean hasShardsAndBackup =
+        !archive.getFileName().toString().matches("(0\\.[234]\\.0|b1ccc64b)\\.tar\\.xz");
     try {
       runSuccessfully("cluster", "start", clusterDirectory);
       removeNodes(clusterDirectory, "--sources=2", "source-0", "source-1");
@@ -70,6 +72,9 @@ abstract class StoredClusterCheck {
       if (hasJobUpdates) {
         assertSubscriptionOptionsAndDeletedProducer(config);
       }
+      if (hasShardsAndBackup) {
+        assertShardsAndBackup(config);
+      }
 
       removeNodes(clusterDirectory, "--sinks=2", "sink-0", "sink-1");
       assertThat(runSuccessfully("model", "export", config).output())
@@ -79,7 +84,7 @@ abstract class StoredClusterCheck {
       }
       // The stored producer and its cursor make produce send only the appended row.
       Files.writeString(events, "appended,-1,1,1,2,3\n", StandardOpenOption.APPEND);
-      runSuccessfully("produce", config, events);
+      runSuccessfully("produce", config, "--index-directory", directory.resolve("index"), events);
       runSuccessfully("consume", config, "--output", results, "--until-end");
       assertThat(Files.readAllLines(results)).hasSize(expectedLines.size() + 1);
     } finally {
@@ -118,7 +123,9 @@ abstract class StoredClusterCheck {
   }
 
   private void assertJobsAndModelHistory(String config) throws IOException {
-    for (int epoch = 1; epoch <= 2; epoch++) {
+    // Since 0.5.0, a promotion precedes the second update.
+    int lastEpoch = Files.exists(directory.resolve("job-3.yaml")) ? 3 : 2;
+    for (int epoch = 1; epoch <= lastEpoch; epoch++) {
       assertThat(runSuccessfully("job", "show", config, "--epoch=" + epoch).output())
           .endsWith(JobFile.format(JobFile.read(directory.resolve("job-" + epoch + ".yaml"))));
     }
@@ -156,6 +163,26 @@ abstract class StoredClusterCheck {
                 "--producer-id=deleted",
                 directory.resolve("deleted-events.csv")))
         .contains("--allow-reuse");
+  }
+
+  private void assertShardsAndBackup(String config) throws IOException {
+    for (int shard = 0; shard < 2; shard++) {
+      assertThat(
+              runSuccessfully(
+                      "consume",
+                      config,
+                      "--subscription=sharded",
+                      "--shard=" + shard,
+                      "--until-end")
+                  .output())
+          .isEqualTo(Files.readString(directory.resolve("expected-shard-" + shard + ".csv")));
+    }
+    runSuccessfully(
+        "cluster",
+        "restore",
+        "--dry-run",
+        directory.resolve("cluster.backup"),
+        directory.resolve("restored"));
   }
 
   static List<Path> selectArchives(boolean isEarlyRelease) throws IOException {

@@ -1,6 +1,7 @@
 package io.ecstream.config;
 
 import io.ecstream.core.model.CategoryMatch;
+import io.ecstream.core.model.Challenger;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.HashSettings;
 import io.ecstream.core.model.HashSettings.Cross;
@@ -39,7 +40,7 @@ public final class JobFile {
 
   /** Parses the value of a job file's {@code optimizer} key. */
   public static OptimizerSettings parseOptimizerText(String text) {
-    return parseOptimizer(YamlValue.parseText("optimizer", text));
+    return parseOptimizer(YamlValue.parseText("optimizer", text), OptimizerSettings.DEFAULTS);
   }
 
   /** Returns YAML that {@link #read} parses to an equal job. */
@@ -58,7 +59,8 @@ public final class JobFile {
                 "batch",
                 "columns",
                 "crosses",
-                "hash_bits"));
+                "hash_bits",
+                "challengers"));
     List<Feature> features =
         job.getRequired("features").asList().stream()
             .flatMap(entry -> parseFeatures(entry).stream())
@@ -74,7 +76,7 @@ public final class JobFile {
             .orElse(Collections.nCopies(features.size(), 0.0));
     OptimizerSettings optimizer =
         job.getOptional("optimizer")
-            .map(JobFile::parseOptimizer)
+            .map(entry -> parseOptimizer(entry, OptimizerSettings.DEFAULTS))
             .orElse(OptimizerSettings.DEFAULTS);
     int maxBatchEvents =
         job.getOptional("batch")
@@ -89,6 +91,10 @@ public final class JobFile {
             .toList();
     int hashBits =
         job.getOptional("hash_bits").map(YamlValue::asInt).orElse(HashSettings.DEFAULTS.bits());
+    List<Challenger> challengers =
+        job.getOptional("challengers").map(YamlValue::asList).orElse(List.of()).stream()
+            .map(entry -> parseChallenger(entry, optimizer))
+            .toList();
     return value.callWithLocation(
         () ->
             new Job(
@@ -99,7 +105,15 @@ public final class JobFile {
                 optimizer,
                 maxBatchEvents,
                 columns,
-                new HashSettings(crosses, hashBits)));
+                new HashSettings(crosses, hashBits),
+                challengers));
+  }
+
+  private static Challenger parseChallenger(YamlValue value, OptimizerSettings jobOptimizer) {
+    YamlMapping entry = value.asMapping(List.of("name", "optimizer"));
+    String name = entry.getRequired("name").asText();
+    OptimizerSettings optimizer = parseOptimizer(entry.getRequired("optimizer"), jobOptimizer);
+    return value.callWithLocation(() -> new Challenger(name, optimizer));
   }
 
   private static Cross parseCross(YamlValue value) {
@@ -190,20 +204,22 @@ public final class JobFile {
                 .toList());
   }
 
-  private static OptimizerSettings parseOptimizer(YamlValue value) {
+  /** An omitted key has the value of {@code base}, or with another type, its default. */
+  private static OptimizerSettings parseOptimizer(YamlValue value, OptimizerSettings base) {
     YamlMapping optimizer =
         value.asMapping(List.of("type", "learning_rate", "l1", "l2", "gradient_clip"));
-    OptimizerSettings defaults = OptimizerSettings.DEFAULTS;
     OptimizerSettings.Type type =
         optimizer
             .getOptional("type")
             .map(name -> name.asEnum(OptimizerSettings.Type.class))
-            .orElse(defaults.type());
+            .orElse(base.type());
+    OptimizerSettings defaults =
+        type == base.type() ? base : OptimizerSettings.createDefaults(type);
     return value.callWithLocation(
         () ->
             new OptimizerSettings(
                 type,
-                optimizer.getDouble("learning_rate", type.getDefaultLearningRate()),
+                optimizer.getDouble("learning_rate", defaults.learningRate()),
                 optimizer.getDouble("l1", defaults.l1()),
                 optimizer.getDouble("l2", defaults.l2()),
                 optimizer.getDouble("gradient_clip", defaults.gradientClip())));
@@ -242,8 +258,18 @@ public final class JobFile {
       document.put("initial_model", model);
     }
     document.put("optimizer", toEntry(job.optimizer()));
+    if (!job.challengers().isEmpty()) {
+      document.put("challengers", job.challengers().stream().map(JobFile::toEntry).toList());
+    }
     document.put("batch", Map.of("max_events", job.maxBatchEvents()));
     return document;
+  }
+
+  private static Map<String, Object> toEntry(Challenger challenger) {
+    Map<String, Object> entry = new LinkedHashMap<>();
+    entry.put("name", challenger.name());
+    entry.put("optimizer", toEntry(challenger.optimizer()));
+    return entry;
   }
 
   private static Map<String, Object> toEntry(InputColumns columns) {

@@ -3,6 +3,7 @@ package io.ecstream.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ecstream.core.model.Challenger;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.InputColumns;
 import io.ecstream.core.model.Job;
@@ -33,6 +34,42 @@ class JobFileTest {
         .isEqualTo(job.columns());
     assertThat(job.computeFingerprint()).isEqualTo(plain.computeFingerprint());
     assertThat(JobFile.format(plain)).doesNotContain("columns");
+  }
+
+  @Test
+  void aChallengerInheritsTheOmittedKeysOfAnOptimizerOfItsType() throws IOException {
+    String text = "features: [{name: x}]\noptimizer: {type: ftrl, learning_rate: 0.5, l1: 2}\n";
+    Job job =
+        readJob(
+            text
+                + "challengers: [{name: a, optimizer: {learning_rate: 1}}, {name: b, optimizer: {type: sgd}}]");
+    OptimizerSettings inherited = new OptimizerSettings(OptimizerSettings.Type.FTRL, 1, 2, 0, 100);
+    assertThat(job.challengers())
+        .containsExactly(
+            new Challenger("a", inherited), new Challenger("b", OptimizerSettings.DEFAULTS));
+    assertThat(readJob(JobFile.format(job))).isEqualTo(job);
+    assertThat(job.computeFingerprint()).isNotEqualTo(readJob(text).computeFingerprint());
+    assertThat(job.promoteChallenger("a").optimizer()).isEqualTo(inherited);
+    assertThat(job.promoteChallenger("a").challengers())
+        .containsExactly(job.challengers().getLast());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "{name: served, optimizer: {}} | name 'served' is invalid",
+        "{name: a b, optimizer: {}} | name 'a b' is invalid",
+        "{name: a} | optimizer",
+        "{name: a, optimizer: {}}, {name: a, optimizer: {l2: 1}} | name 'a' is a duplicate",
+        "{name: a, optimizer: {type: ftrl, l1: 1}} | challenger 'a': optimizer.l1",
+        "{name: a, optimizer: {learning_rate: 1, l2: 1}} | challenger 'a': optimizer.learning_rate *",
+        "{name: a, optimizer: {}}, {name: b, optimizer: {}}, {name: c, optimizer: {}}, {name: d, optimizer: {}}, {name: e, optimizer: {}} | at most 4"
+      })
+  void refusesInvalidChallengers(String entries, String message) {
+    assertThatThrownBy(
+            () -> readJob("features: [{name: x, hashed: true}]\nchallengers: [" + entries + "]"))
+        .hasMessageContaining(message);
   }
 
   @Test

@@ -95,7 +95,8 @@ public final class KafkaClients {
   /** Kafka's default of batch.size. */
   private static final int MIN_BATCH_BYTES = 16 << 10;
 
-  private static final int MAX_BATCH_BYTES = 256 << 10;
+  /** Decompressed, such a batch of results still fits Kafka's default of max.message.bytes. */
+  private static final int MAX_BATCH_BYTES = 128 << 10;
 
   /** One in each of 5 requests in flight, a full one and an open one. */
   private static final int BATCHES_PER_PARTITION = 7;
@@ -315,6 +316,8 @@ public final class KafkaClients {
     settings.put(ProducerConfig.BUFFER_MEMORY_CONFIG, bufferBytes);
     settings.putIfAbsent(
         ProducerConfig.BATCH_SIZE_CONFIG, computeBatchBytes(bufferBytes, partitionCount));
+    // A broker handles one request of a connection at a time, at 150 to 250 MB/s.
+    settings.putIfAbsent(ProducerConfig.COMPRESSION_TYPE_CONFIG, "lz4");
     settings.putIfAbsent(ProducerConfig.SEND_BUFFER_CONFIG, AUTOMATIC_SOCKET_BUFFER);
     settings.putIfAbsent(ProducerConfig.RETRY_BACKOFF_MS_CONFIG, FIRST_RETRY_BACKOFF_MILLIS);
     settings.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);

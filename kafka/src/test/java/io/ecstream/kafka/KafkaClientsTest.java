@@ -15,7 +15,7 @@ class KafkaClientsTest {
 
   @Test
   void fitsTheBatchesOfAllPartitionsIntoTheBuffer() {
-    assertThat(KafkaClients.computeBatchBytes(128 << 20, 32)).isEqualTo(256 << 10);
+    assertThat(KafkaClients.computeBatchBytes(128 << 20, 32)).isEqualTo(128 << 10);
     assertThat(KafkaClients.computeBatchBytes(128 << 20, 500) * 500L * 7)
         .isBetween(127L << 20, 128L << 20);
     assertThat(KafkaClients.computeBatchBytes(32 << 20, 10_000)).isEqualTo(16 << 10);

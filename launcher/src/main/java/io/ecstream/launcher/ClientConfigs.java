@@ -5,6 +5,7 @@ import io.ecstream.client.TlsFiles;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.config.certificates.Identity;
+import io.ecstream.config.certificates.IdentityFiles;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Objects;
@@ -33,7 +34,7 @@ public final class ClientConfigs {
         new ClientConfig(
                 getApiAddresses(config, NodeRole.SOURCE), getApiAddresses(config, NodeRole.SINK))
             .withClusterId(config.clusterId());
-    var files = io.ecstream.config.certificates.TlsFiles.findFiles(config, identity.name());
+    IdentityFiles files = IdentityFiles.findFiles(config, identity.name());
     if (files == null) {
       return plaintext;
     }
@@ -42,7 +43,7 @@ public final class ClientConfigs {
   }
 
   private static boolean hasReadableKey(ClusterConfig config, Identity identity) {
-    var files = io.ecstream.config.certificates.TlsFiles.findFiles(config, identity.name());
+    IdentityFiles files = IdentityFiles.findFiles(config, identity.name());
     return files != null && Files.isReadable(files.keyFile());
   }
 

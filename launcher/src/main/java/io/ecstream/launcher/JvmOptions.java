@@ -31,6 +31,8 @@ final class JvmOptions {
   private static final List<String> LOW_LATENCY_OPTIONS =
       List.of(
           "-XX:+UseZGC",
+          // Collections of a mostly empty heap took an eighth of a controller's CPU time.
+          "-XX:-ZProactive",
           "-XX:+AlwaysPreTouch",
           // Compiles a method after 16 calls instead of 256, which a low rate reaches late.
           "-XX:Tier0InvokeNotifyFreqLog=3",
@@ -183,9 +185,10 @@ final class JvmOptions {
         "-Dio.netty.allocator.lowMemory=false",
         // A processor wakes with a cold TLB.
         "-XX:+UseTransparentHugePages",
-        // Monitor deflation otherwise wakes an idle JVM four times a second.
+        // Monitor deflation and the service thread otherwise wake an idle JVM five times a second.
         "-XX:+UnlockDiagnosticVMOptions",
         "-XX:AsyncDeflationInterval=0",
+        "-XX:ServiceThreadCleanupInterval=60000",
         // Returns the memory that the compilers have freed, about 10 MB.
         "-XX:TrimNativeHeapInterval=10000",
         "-XX:ReservedCodeCacheSize=48m");

@@ -9,7 +9,7 @@ import io.ecstream.config.HostPort;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.TargetHeader;
 import io.ecstream.config.certificates.Identity;
-import io.ecstream.config.certificates.TlsFiles;
+import io.ecstream.config.certificates.IdentityFiles;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -155,7 +155,7 @@ public final class MonitoringClient {
   /** Created on first use, so that stopping a cluster needs no certificate. */
   private synchronized SSLSocketFactory getTlsSocketFactory(Path tlsDirectory) {
     if (tlsSocketFactory == null) {
-      TlsFiles files = findReadableIdentity(tlsDirectory);
+      IdentityFiles files = findReadableIdentity(tlsDirectory);
       files.checkValidityPeriods();
       SslContextBuilder builder =
           SslContextBuilder.forClient()
@@ -165,18 +165,18 @@ public final class MonitoringClient {
       try {
         tlsSocketFactory = ((JdkSslContext) builder.build()).context().getSocketFactory();
       } catch (SSLException e) {
-        throw TlsFiles.createUnusableError(e);
+        throw IdentityFiles.createUnusableError(e);
       }
     }
     return tlsSocketFactory;
   }
 
   /** Any identity may read the endpoints, and a host may have only the keys of its own nodes. */
-  private TlsFiles findReadableIdentity(Path tlsDirectory) {
+  private IdentityFiles findReadableIdentity(Path tlsDirectory) {
     return Stream.concat(
             Stream.of(Identity.CLIENT.name(), Identity.ADMIN.name()),
             config.nodes().stream().map(NodeConfig::id))
-        .map(name -> TlsFiles.locate(tlsDirectory, name))
+        .map(name -> IdentityFiles.locate(tlsDirectory, name))
         .filter(files -> Files.isReadable(files.keyFile()))
         .findFirst()
         .orElseThrow(

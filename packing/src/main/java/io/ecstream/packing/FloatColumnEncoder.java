@@ -157,7 +157,7 @@ final class FloatColumnEncoder {
       integers[row] = Double.doubleToRawLongBits(shiftedValues[row]);
     }
     boolean hasIntegers = table.maskRows(integers, rowCount);
-    IntegerRange range = IntegerRange.measureValues(integers, rowCount, -1);
+    IntegerRange range = IntegerRange.measureValues(integers, rowCount);
     writeIntegers(
         digitCount,
         rowCount,
@@ -214,7 +214,7 @@ final class FloatColumnEncoder {
     for (int row = 0; row < rowCount; row++) {
       integers[row] = Double.doubleToRawLongBits(values[row]);
     }
-    IntegerRange magnitudes = IntegerRange.measureValues(integers, rowCount, Long.MAX_VALUE);
+    MaskedRange magnitudes = MaskedRange.measureValues(integers, rowCount, Long.MAX_VALUE);
     if (magnitudes.min() == 0 || magnitudes.max() >= INFINITY_BITS) {
       for (int row = 0; row < rowCount; row++) {
         long magnitude = integers[row] & Long.MAX_VALUE;
@@ -226,7 +226,7 @@ final class FloatColumnEncoder {
         writeIntegers(BINARY_TRANSFORM + MAX_SHIFT, rowCount, 0, 0, 0, writer);
         return;
       }
-      magnitudes = IntegerRange.measureValues(integers, rowCount, Long.MAX_VALUE);
+      magnitudes = MaskedRange.measureValues(integers, rowCount, Long.MAX_VALUE);
     }
     int shift = Math.min(MAX_SHIFT, Long.numberOfTrailingZeros(magnitudes.usedBits()));
     for (int row = 0; row < rowCount; row++) {

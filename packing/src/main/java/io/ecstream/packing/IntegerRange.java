@@ -1,24 +1,35 @@
 package io.ecstream.packing;
 
-/**
- * The bounds of some integers.
- *
- * @param usedBits their bitwise OR
- */
-record IntegerRange(long min, long max, long usedBits) {
+/** The bounds of some integers. */
+record IntegerRange(long min, long max) {
   /**
-   * Measures {@code value & mask} for the first {@code count} of {@code values}; none give zeros.
+   * Measures the first {@code count} of {@code values}; none give zeros. Most columns span under 32
+   * bits, whose minimum and maximum the JIT vectorizes without AVX-512 too.
    */
-  static IntegerRange measureValues(long[] values, int count, long mask) {
-    long min = count == 0 ? 0 : values[0] & mask;
-    long max = min;
-    long usedBits = 0;
+  static IntegerRange measureValues(long[] values, int count) {
+    long base = count == 0 ? 0 : values[0];
+    long biasedBits = 0;
     for (int index = 0; index < count; index++) {
-      long value = values[index] & mask;
-      min = Math.min(min, value);
-      max = Math.max(max, value);
-      usedBits |= value;
+      biasedBits |= values[index] - base - Integer.MIN_VALUE;
     }
-    return new IntegerRange(min, max, usedBits);
+    if (biasedBits >>> Integer.SIZE != 0) {
+      return measureWideValues(values, count);
+    }
+    int minDifference = 0;
+    int maxDifference = 0;
+    for (int index = 0; index < count; index++) {
+      int difference = (int) (values[index] - base);
+      minDifference = Math.min(minDifference, difference);
+      maxDifference = Math.max(maxDifference, difference);
+    }
+    boolean hasOverflow = base + minDifference > base + maxDifference;
+    return hasOverflow
+        ? measureWideValues(values, count)
+        : new IntegerRange(base + minDifference, base + maxDifference);
+  }
+
+  private static IntegerRange measureWideValues(long[] values, int count) {
+    MaskedRange range = MaskedRange.measureValues(values, count, -1);
+    return new IntegerRange(range.min(), range.max());
   }
 }

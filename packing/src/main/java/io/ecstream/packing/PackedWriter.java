@@ -88,7 +88,7 @@ public final class PackedWriter {
 
   /** Writes the first {@code count} of {@code values} as an integer block. */
   public void writeBlock(long[] values, int count) {
-    IntegerRange range = IntegerRange.measureValues(values, count, -1);
+    IntegerRange range = IntegerRange.measureValues(values, count);
     writeSignedVarint(range.min());
     writeCodes(values, count, range.min(), range.max() - range.min());
   }

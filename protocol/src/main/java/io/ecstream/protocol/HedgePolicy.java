@@ -40,6 +40,9 @@ public final class HedgePolicy {
     double latencyNanos;
     long sampleNanos;
 
+    /** Whether {@code latencyNanos} is the penalty for a failure, and no answer has followed. */
+    boolean isPenalized;
+
     /** Whether an item was sent after the last progress, and when the first one was. */
     boolean isAwaited;
 
@@ -118,6 +121,7 @@ public final class HedgePolicy {
     peer.latencyNanos = getSmoothedLatencyNanos(peer, nowNanos);
     peer.sampleNanos = nowNanos;
     peer.isAwaited = false;
+    peer.isPenalized = false;
   }
 
   /** Records that a peer has refused an item or lost its connection, so that it is avoided. */
@@ -126,6 +130,7 @@ public final class HedgePolicy {
     peer.latencyNanos = Math.max(peer.latencyNanos, (double) MAX_FAILURE_TIMEOUT_NANOS);
     peer.sampleNanos = nowNanos;
     peer.isAwaited = false;
+    peer.isPenalized = true;
   }
 
   /**
@@ -173,6 +178,13 @@ public final class HedgePolicy {
         .orElseThrow();
   }
 
+  /**
+   * Returns after how long an item is late at a peer as fast as the usual one of recent seconds.
+   */
+  public long getBaselineLimitNanos() {
+    return (long) computeLimitNanos(baselineNanos);
+  }
+
   /** Returns false if {@link #tryHedge} would, whatever the alternative is. */
   public boolean mayBeLate(int peerIndex, long ageNanos, long nowNanos) {
     return ageNanos > MARGIN_NANOS
@@ -183,7 +195,8 @@ public final class HedgePolicy {
    * Returns whether to repeat, at {@code alternativeIndex}, {@code itemCount} items of which the
    * oldest has waited {@code ageNanos} for {@code peerIndex}. That is so if the alternative is
    * clearly faster than this wait or than the peer's stalls allow, and either the budget allows it
-   * or the peer has failed.
+   * or the peer has failed. A failed peer is also left for one that has not been tried since its
+   * own failure, such as a node that has just restarted.
    */
   public boolean tryHedge(
       int peerIndex, int alternativeIndex, long ageNanos, int itemCount, long nowNanos) {
@@ -191,7 +204,10 @@ public final class HedgePolicy {
         Math.max((double) ageNanos, getStallLatencyNanos(peers.get(peerIndex), nowNanos))
             > computeLimitNanos(getExpectedLatencyNanos(alternativeIndex, nowNanos));
     if (hasFailed(peerIndex, ageNanos, nowNanos)) {
-      return isLate || ageNanos > MAX_FAILURE_TIMEOUT_NANOS;
+      Peer alternative = peers.get(alternativeIndex);
+      return isLate
+          || ageNanos > MAX_FAILURE_TIMEOUT_NANOS
+          || (alternative.isPenalized && !alternative.isAwaited);
     }
     if (!isLate || !hasBudget()) {
       return false;
@@ -237,6 +253,7 @@ public final class HedgePolicy {
       peer.latencyNanos = (double) (4 * MAX_FAILURE_TIMEOUT_NANOS);
       peer.sampleNanos = peer.awaitedSinceNanos + 4 * MAX_FAILURE_TIMEOUT_NANOS;
       peer.isAwaited = false;
+      peer.isPenalized = false;
     }
     return peer;
   }

@@ -1,7 +1,7 @@
 package io.ecstream.bench.chaos;
 
 import io.ecstream.bench.load.CommittingSubscriber;
-import io.ecstream.bench.load.ResultReceiver;
+import io.ecstream.bench.load.ResultTimestamper;
 import io.ecstream.bench.load.TaskGroup;
 import io.ecstream.bench.measure.RunClock;
 import io.ecstream.bench.measure.Timeline;
@@ -17,7 +17,7 @@ final class RecordingSubscriber implements AutoCloseable {
   private final ResultChecker checker;
   private final SendSchedule schedule;
   private final Timeline timeline;
-  private final ResultReceiver receiver = new ResultReceiver();
+  private final ResultTimestamper receiver = new ResultTimestamper();
   private final ResultHistory history = new ResultHistory();
   private final TaskGroup tasks = new TaskGroup();
 
@@ -57,7 +57,7 @@ final class RecordingSubscriber implements AutoCloseable {
   }
 
   /** Some event is always due under the steady load, so the whole of every gap counts. */
-  private void recordReceipt(ResultReceiver.Receipt receipt) {
+  private void recordReceipt(ResultTimestamper.Receipt receipt) {
     checker.checkBatch(receipt.batch());
     timeline.recordArrival(receipt.timeNanos(), Long.MIN_VALUE);
     long[] eventIds = EventIds.readEventIds(receipt.batch());

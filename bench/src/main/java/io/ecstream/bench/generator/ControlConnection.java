@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The TCP connection between a generator and the checker, with one JSON message per line.
  *
- * <p>The checker sends an {@link Assignment}. Once its producers are open, the generator repeats a
- * {@link ClockRequest}, which the checker answers with a {@link ClockReply}, and, from the start of
- * the run on, a {@link Report}.
+ * <p>The checker sends an {@link GeneratorShare}. Once its producers are open, the generator
+ * repeats a {@link ClockRequest}, which the checker answers with a {@link ClockReply}, and, from
+ * the start of the run on, a {@link Report}.
  */
 final class ControlConnection implements Closeable {
   /** The time that either side waits for the other to start. */

@@ -45,7 +45,7 @@ public record GeneratorProcess(
     String checkerName = checkerAddress.getHostString() + ":" + checkerAddress.getPort();
     progress.accept("waiting for the checker at " + checkerName);
     try (ControlConnection connection = connectToChecker(checkerAddress)) {
-      Assignment assignment = connection.receiveMessage(Assignment.class);
+      GeneratorShare assignment = connection.receiveMessage(GeneratorShare.class);
       if (!assignment.clusterId().equals(config.clusterId())) {
         throw new IllegalArgumentException(
             "--config names cluster %s, but the checker measures %s; use its cluster.yaml"

@@ -12,7 +12,7 @@ final class GeneratorSession {
   private record Run(long originNanos, ReportMerger merger) {}
 
   private final ControlConnection connection;
-  private final Assignment assignment;
+  private final GeneratorShare assignment;
   private volatile @Nullable Run run;
   private volatile boolean hasEnded;
   private volatile boolean isReady;
@@ -21,7 +21,7 @@ final class GeneratorSession {
   private double cpuCores = Double.NaN;
   private long maxClockErrorNanos;
 
-  GeneratorSession(ControlConnection connection, Assignment assignment) {
+  GeneratorSession(ControlConnection connection, GeneratorShare assignment) {
     this.connection = connection;
     this.assignment = assignment;
   }

@@ -48,8 +48,8 @@ public final class RemoteGenerators implements LoadGenerator {
       long checksum = workload.computeChecksum();
       RunClock timeout = RunClock.startAfter(ControlConnection.CONNECT_TIMEOUT.toNanos());
       for (int index = 0; index < spec.generatorCount(); index++) {
-        Assignment assignment =
-            new Assignment(index, spec.generatorCount(), clusterId, checksum, load);
+        GeneratorShare assignment =
+            new GeneratorShare(index, spec.generatorCount(), clusterId, checksum, load);
         GeneratorSession session =
             new GeneratorSession(generators.acceptConnection(server, timeout), assignment);
         generators.sessions.add(session);

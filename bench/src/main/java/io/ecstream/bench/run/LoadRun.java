@@ -4,7 +4,7 @@ import io.ecstream.bench.load.LoadGenerator;
 import io.ecstream.bench.load.LoadSpec;
 import io.ecstream.bench.load.LoadTarget;
 import io.ecstream.bench.load.PolledQueue;
-import io.ecstream.bench.load.ResultReceiver;
+import io.ecstream.bench.load.ResultTimestamper;
 import io.ecstream.bench.load.TaskGroup;
 import io.ecstream.bench.measure.OutputRecorder;
 import io.ecstream.bench.measure.RunClock;
@@ -39,7 +39,7 @@ final class LoadRun {
   private final Consumer<String> progress;
   private final SendSchedule schedule;
   private final Violations violations = new Violations();
-  private final ResultReceiver receiver = new ResultReceiver();
+  private final ResultTimestamper receiver = new ResultTimestamper();
   private final ProducerRecorder producers;
   private final OutputRecorder output;
   private final ResultChecker checker;

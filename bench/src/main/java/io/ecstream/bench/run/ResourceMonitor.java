@@ -2,7 +2,7 @@ package io.ecstream.bench.run;
 
 import static io.ecstream.bench.run.BenchReport.roundFigure;
 
-import io.ecstream.bench.measure.CpuHistory;
+import io.ecstream.bench.measure.CpuSamples;
 import io.ecstream.bench.measure.ProcessUsage;
 import io.ecstream.bench.measure.RunClock;
 import io.ecstream.config.EnumNames;
@@ -25,7 +25,7 @@ final class ResourceMonitor {
   private static final long OUTAGE_CPU_INTERVAL_NANOS = 250_000_000;
 
   private final ProcessUsage usage = new ProcessUsage();
-  private final CpuHistory history = new CpuHistory();
+  private final CpuSamples history = new CpuSamples();
   private final Map<Long, String> roleByPid =
       new ConcurrentHashMap<>(Map.of(ProcessHandle.current().pid(), OWN_ROLE));
   private final long cpuIntervalNanos;

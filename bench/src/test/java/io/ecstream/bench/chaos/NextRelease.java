@@ -64,7 +64,7 @@ final class NextRelease {
 
   private void patchMessage() throws IOException {
     insertAfter(
-        "metadata/CommandChannel.java",
+        "metadata/replica/CommandChannel.java",
         "void sendProposal(ByteString proposal, List<String> receiverIds) {",
         "if (%s) proposal = ByteString.copyFrom(new byte[1]).concat(proposal);"
             .formatted(IS_FINALIZED));

@@ -29,7 +29,7 @@ class RecoveryTest {
 
   @Test
   void cpuTimeOfARangeIsDividedByTheResultsOfThatRange() {
-    CpuHistory history = new CpuHistory();
+    CpuSamples history = new CpuSamples();
     history.addSample(0, 500_000, Map.of("sink", 0.0));
     history.addSample(10, 2_500_000, Map.of("sink", 2.0));
     history.addSample(20, 3_500_000, Map.of("sink", 5.0));

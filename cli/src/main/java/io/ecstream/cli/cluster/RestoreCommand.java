@@ -25,7 +25,7 @@ import picocli.CommandLine.Spec;
 final class RestoreCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
 
-  @Parameters(index = "0", paramLabel = "OUTPUT", description = "The backup.")
+  @Parameters(index = "0", paramLabel = "BACKUP", description = "A file of 'cluster backup'.")
   private Path file;
 
   @Mixin private ClusterSelection selection;

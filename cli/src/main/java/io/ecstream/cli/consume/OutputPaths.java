@@ -53,15 +53,6 @@ record OutputPaths(Path file, Path stateFile, Path recoveryFile, boolean isInDir
 
   /** Creates that directory and its missing ancestors, so that they survive a power loss. */
   void createDirectory() throws IOException {
-    createDirectory(getDirectory().toAbsolutePath());
-  }
-
-  private static void createDirectory(Path directory) throws IOException {
-    Path parent = directory.getParent();
-    if (parent != null && !Files.isDirectory(directory)) {
-      createDirectory(parent);
-      Files.createDirectories(directory);
-      FileSync.syncPath(parent);
-    }
+    FileSync.createDirectories(getDirectory().toAbsolutePath());
   }
 }

@@ -106,7 +106,7 @@ public final class CsvInput implements Closeable {
    * @param numberColumns the columns that indicate the decimal mark
    */
   public <T> BlockPipeline<T> parseBlocks(
-      int maxRowCount, EventLayout layout, int[] numberColumns, Function<RowBlock, T> parser) {
+      int maxRowCount, EventLayout layout, int[] numberColumns, Function<UnparsedRows, T> parser) {
     return new BlockPipeline<>(splitBlocks(maxRowCount, layout, numberColumns, _ -> false), parser);
   }
 
@@ -115,7 +115,7 @@ public final class CsvInput implements Closeable {
    *
    * @param hasCategory tests whether the fields of a line have a category of the job
    */
-  BlockPipeline.BlockSource<RowBlock> splitBlocks(
+  BlockPipeline.BlockSource<UnparsedRows> splitBlocks(
       int maxRowCount,
       EventLayout layout,
       int[] numberColumns,
@@ -133,7 +133,7 @@ public final class CsvInput implements Closeable {
       if (block != null && pendingDetector != null) {
         searchDecimalPoint(pendingDetector, block, createSplitter);
       }
-      return block == null ? null : new RowBlock(header, numberParsers, block);
+      return block == null ? null : new UnparsedRows(header, numberParsers, block);
     };
   }
 
@@ -168,7 +168,7 @@ public final class CsvInput implements Closeable {
 
   private void addLaterRows(DecimalMarkDetector detector, TextBlock block) {
     if (block.text().indexOf('.') >= 0) {
-      new RowBlock(header, NumberParser.UNKNOWN_MARK.repeatForColumns(header), block)
+      new UnparsedRows(header, NumberParser.UNKNOWN_MARK.repeatForColumns(header), block)
           .forEachRow(detector::addLaterRow);
     }
   }
@@ -182,7 +182,7 @@ public final class CsvInput implements Closeable {
     try {
       for (TextBlock block = splitter.readBlock(); block != null; block = splitter.readBlock()) {
         sampledBlocks.add(block);
-        new RowBlock(header, sampleParsers, block).forEachRow(detector::addRow);
+        new UnparsedRows(header, sampleParsers, block).forEachRow(detector::addRow);
         if (detector.isSampleComplete() || !isRegularFile()) {
           break;
         }

@@ -8,7 +8,9 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
-/** The fields of the current row of a {@link RowBlock}. The instance is reused for every row. */
+/**
+ * The fields of the current row of a {@link UnparsedRows}. The instance is reused for every row.
+ */
 public final class CsvRow {
   static final String ENCODING_FAULT =
       "has undecodable bytes; save the file as UTF-8 or pass --encoding, such as --encoding windows-1252";

@@ -35,8 +35,8 @@ public final class EventCsvReader implements Closeable {
 
   private final CsvOptions options;
   private final CsvInput input;
-  private final BlockPipeline.BlockSource<RowBlock> rowBlocks;
-  private final Queue<RowBlock> peekedBlocks = new ArrayDeque<>();
+  private final BlockPipeline.BlockSource<UnparsedRows> rowBlocks;
+  private final Queue<UnparsedRows> peekedBlocks = new ArrayDeque<>();
   private final Queue<PendingBlock> pendingBlocks = new ArrayDeque<>();
   private final boolean readsEmptyRows;
   private JobSelection selection;
@@ -161,9 +161,9 @@ public final class EventCsvReader implements Closeable {
    */
   public @Nullable EventColumns peekEvents() throws InterruptedException {
     Preconditions.checkState(blocks == null, "readEvents was called");
-    Iterator<RowBlock> earlierBlocks = List.copyOf(peekedBlocks).iterator();
+    Iterator<UnparsedRows> earlierBlocks = List.copyOf(peekedBlocks).iterator();
     while (true) {
-      RowBlock rows = earlierBlocks.hasNext() ? earlierBlocks.next() : peekNextBlock();
+      UnparsedRows rows = earlierBlocks.hasNext() ? earlierBlocks.next() : peekNextBlock();
       if (rows == null) {
         return null;
       }
@@ -178,19 +178,19 @@ public final class EventCsvReader implements Closeable {
     }
   }
 
-  private @Nullable RowBlock peekNextBlock() throws InterruptedException {
-    RowBlock rows = readNextBlock();
+  private @Nullable UnparsedRows peekNextBlock() throws InterruptedException {
+    UnparsedRows rows = readNextBlock();
     if (rows != null) {
       peekedBlocks.add(rows);
     }
     return rows;
   }
 
-  private @Nullable RowBlock readRowBlock() throws InterruptedException {
+  private @Nullable UnparsedRows readRowBlock() throws InterruptedException {
     return peekedBlocks.isEmpty() ? readNextBlock() : peekedBlocks.remove();
   }
 
-  private @Nullable RowBlock readNextBlock() throws InterruptedException {
+  private @Nullable UnparsedRows readNextBlock() throws InterruptedException {
     if (readFailure != null) {
       throw readFailure;
     }

@@ -117,7 +117,7 @@ final class EventParser {
     return featureParser.hasCategory(fields);
   }
 
-  ParsedBlock parseBlock(RowBlock block) {
+  ParsedBlock parseBlock(UnparsedRows block) {
     EventCollector collector = new EventCollector();
     CsvException failure = null;
     try {

@@ -233,7 +233,7 @@ final class RecordSplitter {
     hasNul = false;
   }
 
-  /** Returns whether {@link RowBlock} skips the record, as by {@link CsvRow#isBlank}. */
+  /** Returns whether {@link UnparsedRows} skips the record, as by {@link CsvRow#isBlank}. */
   private boolean isRecordBlank() {
     boolean hasQuote = false;
     for (int index = recordStart; index < position; index++) {
@@ -254,7 +254,7 @@ final class RecordSplitter {
               .flatMapToInt(String::chars)
               .allMatch(character -> CsvRow.isSpace((char) character));
     } catch (CsvParseException _) {
-      return false; // RowBlock reports the malformed record with its line.
+      return false; // UnparsedRows reports the malformed record with its line.
     }
   }
 

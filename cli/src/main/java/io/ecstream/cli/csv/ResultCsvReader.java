@@ -50,7 +50,7 @@ public final class ResultCsvReader implements Closeable {
     return rows.next();
   }
 
-  private static List<Result> parseRows(RowBlock block, int[] columns, int servedColumn) {
+  private static List<Result> parseRows(UnparsedRows block, int[] columns, int servedColumn) {
     List<Result> parsedRows = new ArrayList<>(block.getMaxRowCount());
     block.forEachRow(
         row -> {

@@ -55,7 +55,7 @@ final class SignedLabelCheck {
             .formatted(reason));
   }
 
-  private static BlockLabels readLabels(RowBlock rows, int labelColumn) {
+  private static BlockLabels readLabels(UnparsedRows rows, int labelColumn) {
     BlockLabels labels = new BlockLabels();
     try {
       rows.forEachRow(

@@ -9,7 +9,6 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileSystemException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
@@ -40,14 +39,14 @@ final class KeyIndex implements Closeable {
 
   private final Path directory;
   private final FileChannel lockChannel;
-  private final RecordLog reservationLog;
+  private final SharedLogFile reservationLog;
   private final List<Reservation> reservations = new ArrayList<>();
   private final ListMultimap<String, Integer> numbersByProducer = ArrayListMultimap.create();
 
   KeyIndex(Path directory) throws IOException {
     this.directory = directory;
     try {
-      createDirectory(directory.toAbsolutePath());
+      FileSync.createDirectories(directory.toAbsolutePath());
       lockChannel =
           FileChannel.open(
               directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -57,7 +56,7 @@ final class KeyIndex implements Closeable {
               .formatted(directory),
           e);
     }
-    reservationLog = new RecordLog(directory.resolve("reservations"));
+    reservationLog = new SharedLogFile(directory.resolve("reservations"));
     keys = new KeyStore(directory);
   }
 
@@ -192,16 +191,6 @@ final class KeyIndex implements Closeable {
       numbersByProducer.put(reservation.producerId(), reservation.number());
     } else {
       reservations.set(reservation.number() - 1, reservation);
-    }
-  }
-
-  /** Creates {@code directory} and its parents, durably. */
-  private static void createDirectory(Path directory) throws IOException {
-    Path parent = directory.getParent();
-    if (parent != null && !Files.isDirectory(directory)) {
-      createDirectory(parent);
-      Files.createDirectories(directory);
-      FileSync.syncPath(parent);
     }
   }
 

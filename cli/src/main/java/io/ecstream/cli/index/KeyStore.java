@@ -44,13 +44,13 @@ final class KeyStore implements AutoCloseable {
   private Arena arena = Arena.ofShared();
 
   private long generation;
-  private RecordLog log;
+  private SharedLogFile log;
   private EntryTable table = new EntryTable();
   private int syncedCount;
 
   KeyStore(Path directory) {
     this.directory = directory;
-    log = new RecordLog(directory.resolve("log-0"));
+    log = new SharedLogFile(directory.resolve("log-0"));
   }
 
   /** Reads the changes of other processes. Call this after each acquisition of the lock. */
@@ -67,7 +67,7 @@ final class KeyStore implements AutoCloseable {
       }
       runNames = currentNames;
       generation = runNames.isEmpty() ? 0 : runNames.getLast().lastGeneration() + 1;
-      log = new RecordLog(directory.resolve("log-" + generation));
+      log = new SharedLogFile(directory.resolve("log-" + generation));
       table = new EntryTable();
     }
     for (byte[] record : log.readNewRecords()) {

@@ -31,9 +31,17 @@ public record JobDifference(Job previous, Job next) {
 
   /** Returns the notes for a job update that has replaced the job of {@code previousEpoch}. */
   List<String> listNotes(long previousEpoch) {
-    if (previous.equals(next)) {
-      return List.of("the job equals the current one, so no prediction changes");
+    List<String> notes =
+        previous.equals(next)
+            ? new ArrayList<>(List.of("the job equals the current one, so no prediction changes"))
+            : listModelNotes(previousEpoch);
+    if (!previous.challengers().isEmpty() && !next.challengers().isEmpty()) {
+      notes.add("the challengers restart as copies of the served model");
     }
+    return notes;
+  }
+
+  private List<String> listModelNotes(long previousEpoch) {
     List<String> notes = new ArrayList<>();
     if (!listRemovedFeatures().isEmpty()) {
       notes.add("discarded the weights of the removed features " + listRemovedFeatures());

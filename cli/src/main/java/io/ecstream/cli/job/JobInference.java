@@ -11,10 +11,10 @@ import io.ecstream.cli.csv.EventLayout;
 import io.ecstream.cli.csv.IdParser;
 import io.ecstream.cli.csv.InputSource;
 import io.ecstream.cli.csv.MissingColumnsException;
-import io.ecstream.cli.csv.RowBlock;
 import io.ecstream.cli.csv.TotalsCaptions;
 import io.ecstream.cli.csv.TotalsSumCheck;
 import io.ecstream.cli.csv.TotalsSumCheck.TotalsRow;
+import io.ecstream.cli.csv.UnparsedRows;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.HashSettings;
 import io.ecstream.core.model.InputColumns;
@@ -259,7 +259,7 @@ final class JobInference {
     return total;
   }
 
-  private ParsedBlock profileBlock(RowBlock block, BitSet countedColumns) {
+  private ParsedBlock profileBlock(UnparsedRows block, BitSet countedColumns) {
     List<ColumnProfile.Collector> collectors =
         Arrays.stream(candidateColumns)
             .mapToObj(column -> new ColumnProfile.Collector(column, block.getMaxRowCount()))
@@ -309,7 +309,7 @@ final class JobInference {
 
   /** A second pass, which spares the numeric columns the cost of a string for each value. */
   private Map<Integer, CategoryCounts> countCategories(
-      RowBlock block, List<ColumnProfile> columns, BitSet countedColumns) {
+      UnparsedRows block, List<ColumnProfile> columns, BitSet countedColumns) {
     Map<Integer, CategoryCounts> countsByColumn = new HashMap<>();
     for (int index = 0; index < candidateColumns.length; index++) {
       if (countedColumns.get(candidateColumns[index])

@@ -33,18 +33,21 @@ record LabelInference(
   void checkValues(List<Value> values) {
     values.forEach(value -> header.checkLabelValue(column, value.text()));
     if (values.size() > 2 && !areStandard(values)) {
+      // Two standard values, such as 0 and 1, are the classes even if another value precedes them.
+      List<Value> standardValues = values.stream().filter(Value::isStandard).toList();
+      List<Value> classValues =
+          (standardValues.size() >= 2 ? standardValues : values).subList(0, 2);
       Value fault =
           values.stream()
-              .skip(2)
-              .filter(value -> !value.isStandard())
+              .filter(value -> !classValues.contains(value) && !value.isStandard())
               .findFirst()
               .orElse(values.get(2));
       boolean areNumbers = values.stream().noneMatch(value -> Double.isNaN(value.number()));
       throw createException(
           fault,
-          "is a third label value, after %s; %s"
+          "is a third label value, besides %s; %s"
               .formatted(
-                  quoteValues(values.subList(0, 2)),
+                  quoteValues(classValues),
                   areNumbers
                       ? "to predict a quantity, pass --loss squared"
                       : "use two values, and leave a missing label empty"));

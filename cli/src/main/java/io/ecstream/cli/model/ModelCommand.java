@@ -31,7 +31,7 @@ import picocli.CommandLine.Spec;
 /** {@code ecstream model}. */
 @Command(
     name = "model",
-    description = "List, export, import, roll back and freeze the model.",
+    description = "List, export, import, roll back and freeze the model, and promote a challenger.",
     synopsisSubcommandLabel = "COMMAND")
 public final class ModelCommand {
   private static final String OUTPUT_DESCRIPTION =
@@ -161,6 +161,30 @@ public final class ModelCommand {
       if (response.getWasFrozen()) {
         printNote("the model is still frozen; 'model unfreeze' resumes training");
       }
+    }
+  }
+
+  @Command(
+      name = "promote",
+      description = {
+        "Make a challenger's model the next version, and its optimizer the job's.",
+        OUTPUT_DESCRIPTION
+      })
+  void promoteModel(
+      @Mixin ConfigOption configOption,
+      @Parameters(paramLabel = "NAME", description = "A challenger of the current job.")
+          String name)
+      throws IOException, InterruptedException {
+    try (AdminClient admin = configOption.createAdminClient()) {
+      long jobEpoch = admin.fetchLatestJobFile().getJobEpoch();
+      ChangeResponse response = admin.promoteModel(name, jobEpoch);
+      StandardOutput.writeChange(response.getBatch(), response.getFirstOffset());
+      printNote(
+          "to undo this, update to the job of 'job show --epoch %d', then roll back to the version that 'model list' shows as 'before promotion'"
+              .formatted(jobEpoch));
+      printNote(
+          "for 'replay --promotion %d=FILE', export the version that 'model list' shows as 'promotion at batch %d' with --with-state"
+              .formatted(response.getBatch(), response.getBatch()));
     }
   }
 

@@ -219,7 +219,7 @@ public final class ReplayCommand implements Callable<Integer> {
             (startIndex, epoch) -> {
               if (epoch > run.getJobsByEpoch().lastKey()) {
                 throw new IllegalArgumentException(
-                    "--input-epoch %d is after the epoch of --job and of each --job-update; correct it"
+                    "--input-epoch %d is after the epoch of --job and of each --job-update and --promotion; correct it"
                         .formatted(epoch));
               }
               // A model file omits a job with the names of the one before it, and all if none

@@ -1,5 +1,6 @@
 package io.ecstream.cli.replay;
 
+import com.google.common.collect.Sets;
 import io.ecstream.cli.model.ModelFile;
 import io.ecstream.cli.model.TrainingState;
 import io.ecstream.config.JobFile;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** A reference run that applies the changes of a {@link RunHistory} at their batch numbers. */
 final class ReplayedRun {
@@ -37,12 +39,17 @@ final class ReplayedRun {
       reference = startAtModel(history.modelFile, firstJob);
     }
     NavigableMap<Long, Job> jobsByBatch = new TreeMap<>(Map.of(firstBatch - 1, firstJob));
-    for (Map.Entry<Long, Path> update :
-        new TreeMap<>(history.jobUpdateFiles).tailMap(firstBatch).entrySet()) {
-      Job job = JobFile.read(update.getValue());
-      jobsByBatch.put(update.getKey(), job);
-      jobsByEpoch.put(jobsByEpoch.lastKey() + 1, job);
-      addChange(update.getKey(), () -> reference.updateJob(job));
+    for (long batch :
+        new TreeSet<>(Sets.union(history.jobUpdateFiles.keySet(), history.promotionFiles.keySet()))
+            .tailSet(firstBatch)) {
+      Path jobFile = history.jobUpdateFiles.get(batch);
+      if (jobFile != null) {
+        jobsByBatch.put(batch, addJobUpdate(batch, jobFile));
+      }
+      Path promotionFile = history.promotionFiles.get(batch);
+      if (promotionFile != null) {
+        jobsByBatch.put(batch, addPromotion(batch, promotionFile));
+      }
     }
     for (Map.Entry<Long, Path> entry :
         new TreeMap<>(history.importFiles).tailMap(firstBatch).entrySet()) {
@@ -112,6 +119,32 @@ final class ReplayedRun {
     ReferenceRun run = new ReferenceRun(job, content.model());
     run.setFrozen(state.isFrozen());
     return run;
+  }
+
+  /** Returns the new job. */
+  private Job addJobUpdate(long batch, Path file) {
+    Job job = JobFile.read(file);
+    jobsByEpoch.put(jobsByEpoch.lastKey() + 1, job);
+    addChange(batch, () -> reference.updateJob(job));
+    return job;
+  }
+
+  /** Returns the new job, which is the preceding one with the optimizer of the file's state. */
+  private Job addPromotion(long batch, Path file) throws IOException {
+    Job previous = jobsByEpoch.lastEntry().getValue();
+    ModelFile.Content content = ModelFile.readModel(file, previous);
+    TrainingState state = content.state();
+    if (state == null || content.nextBatch() != batch + 1) {
+      throw new IllegalArgumentException(
+          "%s is not the version that 'ecstream model list' shows as 'promotion at batch %d', or has no state; write it with 'ecstream model export --version VERSION --with-state'"
+              .formatted(file, batch));
+    }
+    Job job = previous.withOptimizer(state.optimizer());
+    // The first read has converted the state to the preceding optimizer.
+    Model model = ModelFile.readModel(file, job).model();
+    jobsByEpoch.put(jobsByEpoch.lastKey() + 1, job);
+    addChange(batch, () -> reference.promoteModel(model, job));
+    return job;
   }
 
   private void addChange(long batch, Runnable change) {

@@ -37,6 +37,13 @@ final class RunHistory {
   Map<Long, Path> jobUpdateFiles = new HashMap<>();
 
   @Option(
+      names = "--promotion",
+      paramLabel = "BATCH=FILE",
+      description =
+          "A promotion of the run, with its batch number and its version from 'model export --with-state'. Repeatable.")
+  Map<Long, Path> promotionFiles = new HashMap<>();
+
+  @Option(
       names = "--rollback",
       paramLabel = "BATCH=VERSION",
       description = "A rollback of the run, with its batch number. Repeatable.")

@@ -18,6 +18,7 @@ final class QualityReport {
 
   private final LabelCollector.Labels labels;
   private final List<JobOutcome> outcomes;
+  private final List<String> challengerNames;
 
   private final List<Metric> metrics;
   private final String constantName;
@@ -26,7 +27,10 @@ final class QualityReport {
   /** The value of each metric for each outcome. The first metric is the error. */
   private final List<double[]> figures;
 
-  QualityReport(LabelCollector.Labels labels, List<JobOutcome> outcomes) {
+  /** The last outcomes are those of {@code challengerNames}. */
+  QualityReport(
+      LabelCollector.Labels labels, List<JobOutcome> outcomes, List<String> challengerNames) {
+    this.challengerNames = challengerNames;
     this.labels = labels;
     this.outcomes = outcomes;
     Loss loss = outcomes.getFirst().job().loss();
@@ -97,8 +101,10 @@ final class QualityReport {
       OptimizerSettings optimizer = outcomes.get(index).job().optimizer();
       String rate =
           BigDecimal.valueOf(optimizer.learningRate()).stripTrailingZeros().toPlainString();
+      int challengerIndex = index - (outcomes.size() - challengerNames.size());
       text.append(formatText("%n%-9s %14s", EnumNames.format(optimizer.type()), rate))
           .append(formatFigures(figures.get(index)))
+          .append(challengerIndex < 0 ? "" : "  challenger " + challengerNames.get(challengerIndex))
           .append(figures.get(index)[0] == findLowestError() ? "  best" : "");
     }
     return text + formatText("%n%-24s%s%n", constantName, formatFigures(constantFigures));

@@ -10,6 +10,7 @@ import io.ecstream.cli.job.InferredJob;
 import io.ecstream.cli.job.JobInferenceOptions;
 import io.ecstream.cli.model.ModelFile;
 import io.ecstream.config.JobFile;
+import io.ecstream.core.model.Challenger;
 import io.ecstream.core.model.Job;
 import io.ecstream.files.FileReplacement;
 import io.ecstream.launcher.ClusterSpec;
@@ -21,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -95,10 +97,16 @@ public final class RunCommand implements Callable<Integer> {
       job = BatchSizing.fitBatchSize(inferred);
       unusedTextColumns = inferred.unusedTextColumns();
     }
-    List<Job> jobs = evaluationOptions.listJobs(job);
+    List<Job> jobs = new ArrayList<>(evaluationOptions.listJobs(job));
+    List<String> challengerNames = job.challengers().stream().map(Challenger::name).toList();
+    checkUsage(
+        !usesCluster() || challengerNames.isEmpty(),
+        "the job's challengers are compared in one process; omit --processors and --code");
+    challengerNames.stream().map(job::promoteChallenger).forEach(jobs::add);
     csvOptions.setTimeColumn(evaluationOptions.timeColumn);
     // The input's served predictions are not those of another optimizer or label delay.
-    LabelCollector labels = new LabelCollector(evaluationOptions.isDefault());
+    LabelCollector labels =
+        new LabelCollector(evaluationOptions.isDefault() && challengerNames.isEmpty());
     List<JobOutcome> outcomes;
     if (modelFile != null) {
       // An unwritable path fails now, and an earlier model survives a run that fails.
@@ -119,7 +127,7 @@ public final class RunCommand implements Callable<Integer> {
         writeModel(modelFile, ModelFile.formatModel(job, outcomes.getFirst().model()));
       }
     }
-    QualityReport report = new QualityReport(labels.joinLabels(), outcomes);
+    QualityReport report = new QualityReport(labels.joinLabels(), outcomes, challengerNames);
     StandardOutput.writeText(report.formatReport());
     QualityAdvice.findAdvice(report, outcomes, unusedTextColumns)
         .ifPresent(advice -> errors.println("note: " + advice));

@@ -5,7 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeConfig;
-import io.ecstream.config.certificates.TlsFiles;
+import io.ecstream.config.certificates.IdentityFiles;
 import io.ecstream.launcher.LocalCluster;
 import io.ecstream.launcher.MonitoringClient;
 import io.ecstream.launcher.NodeState;
@@ -43,9 +43,9 @@ class HttpAccessTest {
     runner.runSuccessfully("cluster start cluster --job job.yaml --processors 1 --code 1+0 --tls");
     Path tlsDirectory = Objects.requireNonNull(openCluster().getConfig().tlsDirectory());
     Path copyDirectory = Files.createDirectory(directory.resolve("removed"));
-    TlsFiles files = TlsFiles.locate(tlsDirectory, "source-0");
+    IdentityFiles files = IdentityFiles.locate(tlsDirectory, "source-0");
     // MonitoringClient prefers the files with this name.
-    TlsFiles copies = TlsFiles.locate(copyDirectory, "client");
+    IdentityFiles copies = IdentityFiles.locate(copyDirectory, "client");
     Files.copy(files.authorityFile(), copies.authorityFile());
     Files.copy(files.certificateFile(), copies.certificateFile());
     Files.copy(files.keyFile(), copies.keyFile());

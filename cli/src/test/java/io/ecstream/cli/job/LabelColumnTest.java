@@ -60,6 +60,7 @@ class LabelColumnTest {
       textBlock =
           """
           label,x/a,1/b,2/c,3              |                        | line 4: column 'label': 'c' is a third
+          label,x/#DIV!,1/1,2/0,3          |                        | line 2: column 'label': '#DIV!' is a third label value, besides '1', '0'
           label,x/0,1/1,2/2,3              |                        | --loss squared
           label,x/None,1/Fraud,2           |                        | is the only label value
           label,x/F,1/N,2                  |                        | is the same boolean

@@ -196,7 +196,9 @@ class ExportReconciliationTest extends KafkaFixture {
       client.send(Event.createUnlabelled("s".repeat(1000), 5000, 0, 0)).get();
     }
     setTopicConfig(outputTopic, Map.of("max.message.bytes", "1100"));
-    Path properties = Files.writeString(directory.resolve("small.properties"), "batch.size=1000");
+    Path properties =
+        Files.writeString(
+            directory.resolve("small.properties"), "batch.size=1000\ncompression.type=none");
     runForFailure(listExportArguments("--reconcile", "--kafka-config=" + properties));
     setTopicConfig(outputTopic, Map.of("max.message.bytes", "1000000"));
     assertThat(readEventIds()).isNotEmpty();

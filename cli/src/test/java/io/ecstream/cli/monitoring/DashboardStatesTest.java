@@ -3,6 +3,8 @@ package io.ecstream.cli.monitoring;
 import static java.lang.Double.NaN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ecstream.server.status.ClusterStatus.Candidate;
+import io.ecstream.server.status.ClusterStatus.Challengers;
 import io.ecstream.server.status.ClusterStatus.FeatureState;
 import io.ecstream.server.status.ClusterStatus.Latency;
 import io.ecstream.server.status.ClusterStatus.Quality;
@@ -42,6 +44,26 @@ class DashboardStatesTest extends DashboardFixture {
     browser.waitForText("[data-node=source-1]", "host-1");
     browser.waitForText("a[href='//localhost:8006/']", "sink-1");
     assertThat(browser.readTexts("#tolerance").getFirst()).doesNotContain("needs host");
+  }
+
+  @Test
+  void marksTheBestChallengerByTheDelayedLossIfLabelsAreLate() {
+    List<Candidate> early =
+        List.of(new Candidate("served", 0.48, NaN), new Candidate("fast", 0.44, NaN));
+    showState(
+        state -> state.challengers = new Challengers("sink-1", 7, 9000, 1, false, NaN, early));
+    browser.waitForText(
+        "#challengers", "fast (best)", "0.4400", "9,000 labels", "no served prediction");
+
+    showState(state -> state.challengers = new Challengers("sink-1", 7, 9000, 1, true, NaN, early));
+    browser.waitForText("#challengers", "not yet measured");
+    assertThat(browser.readTexts("#challengers").getFirst()).doesNotContain("best", "null");
+
+    List<Candidate> late =
+        List.of(new Candidate("served", 0.48, 0.5), new Candidate("fast", 0.44, 0.65));
+    showState(
+        state -> state.challengers = new Challengers("sink-1", 7, 9000, 0.9, true, 14.4e6, late));
+    browser.waitForText("#challengers", "served (best)", "0.6500", "240 min late", "90%");
   }
 
   @Test

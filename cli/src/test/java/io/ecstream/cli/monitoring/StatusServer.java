@@ -3,8 +3,9 @@ package io.ecstream.cli.monitoring;
 import com.google.common.collect.ImmutableMap;
 import com.sun.net.httpserver.HttpServer;
 import io.ecstream.server.monitoring.Dashboard;
-import io.ecstream.server.monitoring.Endpoint;
+import io.ecstream.server.monitoring.HttpEndpoint;
 import io.ecstream.server.status.ClusterStatus;
+import io.ecstream.server.status.ClusterStatus.Challengers;
 import io.ecstream.server.status.ClusterStatus.Delays;
 import io.ecstream.server.status.ClusterStatus.FeatureState;
 import io.ecstream.server.status.ClusterStatus.Latency;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the real dashboard with a status that a test defines. */
 final class StatusServer implements AutoCloseable {
@@ -54,6 +56,7 @@ final class StatusServer implements AutoCloseable {
     long backlogBytes = 10;
     Latency latency = new Latency(12, 30, 45, 50);
     Quality quality = new Quality(0.484, 0.573, 1, 0.26, 0.26, 0, 0);
+    @Nullable Challengers challengers;
     FeatureState feature = new FeatureState("distance", 0.1, 0, 0);
     SubscriptionLag subscription =
         new SubscriptionLag("depot", 1_000_000_000, 4_000_000_000L, false);
@@ -97,12 +100,12 @@ final class StatusServer implements AutoCloseable {
     server.stop(0);
   }
 
-  private void addEndpoint(String path, Endpoint endpoint) {
+  private void addEndpoint(String path, HttpEndpoint endpoint) {
     server.createContext(
         path,
         exchange -> {
           try (exchange) {
-            Endpoint.Response response =
+            HttpEndpoint.Response response =
                 endpoint.createResponse(ImmediateEventExecutor.INSTANCE).getNow();
             byte[] body = response.body().getBytes(StandardCharsets.UTF_8);
             exchange.getResponseHeaders().set("Content-Type", response.contentType());
@@ -173,7 +176,7 @@ final class StatusServer implements AutoCloseable {
         List.of(sample),
         new Delays(
             10_000, current.isStarting, current.pauseMs, current.isRecovering, current.stages),
-        new ModelState(false, 0, false, null));
+        new ModelState(false, 0, false, null, current.challengers));
   }
 
   private static List<SinkPair> createPairs(State current) {

@@ -60,6 +60,25 @@ class RunCommandTest {
   }
 
   @Test
+  void printsTheLossOfEachChallengerAndWritesTheServedResults() throws IOException {
+    String text = "features: [{name: distance, offset: 2000, scale: 600}]\n";
+    Path plainJob = Files.writeString(directory.resolve("plain.yaml"), text);
+    Path job =
+        Files.writeString(
+            directory.resolve("job.yaml"),
+            text + "challengers: [{name: fast, optimizer: {learning_rate: 0.01}}]");
+    Path input = writeSeparableEvents(5000);
+    Path expected = directory.resolve("expected.csv");
+    Path results = directory.resolve("results.csv");
+    runSuccessfully("run", input, "--job", plainJob, "--output", expected);
+
+    assertThat(runSuccessfully("run", input, "--job", job, "--output", results).output())
+        .containsPattern("sgd +0.0002 +0\\.6\\d+ +\\S+\n")
+        .containsPattern("sgd +0.01 +0\\.[12]\\d+ +\\S+  challenger fast  best");
+    assertThat(results).hasSameTextualContentAs(expected);
+  }
+
+  @Test
   void explainsThatAFileIsTooShortForTheGivenJob() throws IOException {
     Path job =
         Files.writeString(

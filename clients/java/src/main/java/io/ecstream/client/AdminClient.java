@@ -30,6 +30,7 @@ import io.ecstream.protocol.v1.MemberList;
 import io.ecstream.protocol.v1.ModelSummary;
 import io.ecstream.protocol.v1.OpenShardsRequest;
 import io.ecstream.protocol.v1.ProducerDescription;
+import io.ecstream.protocol.v1.PromoteModelRequest;
 import io.ecstream.protocol.v1.ResultsGrpc;
 import io.ecstream.protocol.v1.RollBackModelRequest;
 import io.ecstream.protocol.v1.SkipLostEventsRequest;
@@ -363,6 +364,22 @@ public final class AdminClient implements AutoCloseable {
         RollBackModelRequest.newBuilder()
             .setModelVersion(modelVersion)
             .setMinBatch(fetchNextBatch())
+            .setChangeToken(UnaryCaller.createToken())
+            .build());
+  }
+
+  /**
+   * Makes a challenger's model the next version, and its optimizer the job's.
+   *
+   * @param expectedJobEpoch the epoch of the latest job; the call fails if there is a later one
+   */
+  public ChangeResponse promoteModel(String challenger, long expectedJobEpoch)
+      throws InterruptedException {
+    return caller.callWaitingMethod(
+        AdminGrpc.getPromoteModelMethod(),
+        PromoteModelRequest.newBuilder()
+            .setChallenger(challenger)
+            .setExpectedJobEpoch(expectedJobEpoch)
             .setChangeToken(UnaryCaller.createToken())
             .build());
   }

@@ -20,6 +20,9 @@ final class IoThread {
   /** Further users get only these, because a wake-up costs more than a small request. */
   private static final int SHARED_THREAD_COUNT = Math.max(4, MAX_THREAD_COUNT / 4);
 
+  /** Opening a call costs as much as several requests, and far more before it is compiled. */
+  private static final int OPENINGS_PER_TICK = 2;
+
   private static final long SHUTDOWN_QUIET_MILLIS = 100;
   private static final long SHUTDOWN_TIMEOUT_MILLIS = 5_000;
   private static final Map<String, SharedPool<IoThread>> POOLS_BY_NAME = new ConcurrentHashMap<>();
@@ -32,6 +35,7 @@ final class IoThread {
   private final Set<Runnable> tickListeners = new LinkedHashSet<>();
 
   private boolean hasTimer;
+  private int remainingOpeningCount = OPENINGS_PER_TICK;
 
   private IoThread(SharedPool<IoThread> pool, String poolName) {
     this.pool = pool;
@@ -77,6 +81,11 @@ final class IoThread {
     return tickListeners.size();
   }
 
+  /** Returns whether a call that can wait may be opened in this tick. Only for this thread. */
+  boolean tryReserveOpening() {
+    return remainingOpeningCount-- > 0;
+  }
+
   void removeTickListener(Runnable listener) {
     loop.execute(() -> tickListeners.remove(listener));
   }
@@ -88,6 +97,7 @@ final class IoThread {
   private void scheduleTick() {
     loop.schedule(
         () -> {
+          remainingOpeningCount = OPENINGS_PER_TICK;
           tickListeners.forEach(loop::execute);
           loop.execute(this::scheduleTick);
         },

@@ -167,6 +167,11 @@ final class NodeChannels implements AutoCloseable {
     return nodes.get(nodeIndex).isUnreachable();
   }
 
+  /** See {@link IoThread#tryReserveOpening}. */
+  boolean tryReserveOpening() {
+    return ioThread.tryReserveOpening();
+  }
+
   void replaceConnection(int nodeIndex) {
     replaceConnection(nodeIndex, 0);
   }

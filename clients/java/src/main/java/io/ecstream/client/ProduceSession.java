@@ -26,6 +26,9 @@ final class ProduceSession
   /** How long single events are collected into a request while others are uncommitted. */
   private static final long LINGER_MILLIS = 1;
 
+  /** Below every timeout of the sender but its backoff, so a shorter wait needs no tick. */
+  private static final long UNTIMED_WAIT_MILLIS = 20;
+
   /** The status names a problem after this long without a commit. */
   private static final long PROBLEM_DELAY_MILLIS = 400;
 
@@ -120,6 +123,11 @@ final class ProduceSession
   }
 
   void handleTick() {
+    if (sender.hasRequests()
+        && !isRefused
+        && channels.getClockMillis() - progressMillis < UNTIMED_WAIT_MILLIS) {
+      return;
+    }
     pollSender();
     if (sender.hasRequests()
         && !isRefused
@@ -160,7 +168,9 @@ final class ProduceSession
     if (response.hasSources() && isSending) {
       shared.recordSources(this, sourceIndex, response.getSources());
     }
-    schedulePoll();
+    if (sender.hasRequests() || response.getStatus() != ProduceResponse.Status.STATUS_COMMITTED) {
+      schedulePoll();
+    }
   }
 
   @Override

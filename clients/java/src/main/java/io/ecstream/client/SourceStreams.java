@@ -84,6 +84,11 @@ final class SourceStreams implements RequestSender.Transport<PendingRequest> {
     return shared.getChannels().isUnreachable(sourceIndex);
   }
 
+  @Override
+  public boolean tryReserveOpening() {
+    return shared.getChannels().tryReserveOpening();
+  }
+
   /** Call {@link #flushBundle} after the last request for a source. */
   @Override
   public boolean trySend(int sourceIndex, PendingRequest request) {

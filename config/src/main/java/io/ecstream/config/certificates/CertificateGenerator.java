@@ -39,14 +39,15 @@ public final class CertificateGenerator {
    */
   public static void writeCertificates(ClusterConfig config, List<String> reissuedIds) {
     Path directory = getTlsDirectory(config);
-    boolean canSign = Files.exists(TlsFiles.locate(directory, TlsFiles.AUTHORITY_NAME).keyFile());
+    boolean canSign =
+        Files.exists(IdentityFiles.locate(directory, IdentityFiles.AUTHORITY_NAME).keyFile());
     Map<Identity, List<String>> missingIdentities = listIdentitiesWithHosts(config);
     missingIdentities
         .entrySet()
         .removeIf(
             entry -> {
               String name = entry.getKey().name();
-              Path file = TlsFiles.locate(directory, name).certificateFile();
+              Path file = IdentityFiles.locate(directory, name).certificateFile();
               return !(canSign && reissuedIds.contains(name))
                   && hasContent(file)
                   && CertificateHosts.coversHosts(file, entry.getValue());
@@ -62,7 +63,7 @@ public final class CertificateGenerator {
       for (Map.Entry<Identity, List<String>> entry : missingIdentities.entrySet()) {
         Credential credential =
             authority.issueCredential(entry.getKey(), entry.getValue(), List.of());
-        TlsFiles files = TlsFiles.locate(directory, entry.getKey().name());
+        IdentityFiles files = IdentityFiles.locate(directory, entry.getKey().name());
         // An interruption must not leave the old certificate beside the new key.
         Files.deleteIfExists(files.certificateFile());
         credential.write(files);
@@ -85,7 +86,7 @@ public final class CertificateGenerator {
     }
     List<String> uris = scope.encodeUris();
     Path directory = getTlsDirectory(config);
-    TlsFiles files = TlsFiles.locate(outputDirectory, Identity.CLIENT.name());
+    IdentityFiles files = IdentityFiles.locate(outputDirectory, Identity.CLIENT.name());
     try {
       Credential credential =
           openAuthority(directory, "a certificate with OU=limited and the URIs " + uris)
@@ -96,7 +97,7 @@ public final class CertificateGenerator {
           throw new ConfigException(outputDirectory + " is not empty; name a new directory");
         }
       }
-      Files.copy(TlsFiles.locate(directory, name).authorityFile(), files.authorityFile());
+      Files.copy(IdentityFiles.locate(directory, name).authorityFile(), files.authorityFile());
       credential.write(files);
     } catch (IOException e) {
       throw new UncheckedIOException(
@@ -133,7 +134,7 @@ public final class CertificateGenerator {
   }
 
   private static void createAuthorityIfAbsent(Path directory, String clusterId) throws IOException {
-    TlsFiles files = TlsFiles.locate(directory, TlsFiles.AUTHORITY_NAME);
+    IdentityFiles files = IdentityFiles.locate(directory, IdentityFiles.AUTHORITY_NAME);
     if (!hasContent(files.certificateFile())) {
       requireNoCredentials(directory, files);
       CertificateAuthority.createRootCredential(clusterId).write(files);
@@ -142,7 +143,7 @@ public final class CertificateGenerator {
 
   /** {@code description} names the certificates that are to be issued. */
   private static CertificateAuthority openAuthority(Path directory, String description) {
-    TlsFiles files = TlsFiles.locate(directory, TlsFiles.AUTHORITY_NAME);
+    IdentityFiles files = IdentityFiles.locate(directory, IdentityFiles.AUTHORITY_NAME);
     if (!Files.exists(files.keyFile())) {
       throw new ConfigException(
           "cannot sign new certificates without "
@@ -173,7 +174,8 @@ public final class CertificateGenerator {
   }
 
   /** A new authority would replace the old one's key, and no node would accept what it signs. */
-  private static void requireNoCredentials(Path directory, TlsFiles authority) throws IOException {
+  private static void requireNoCredentials(Path directory, IdentityFiles authority)
+      throws IOException {
     try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*.{key,pem}")) {
       if (files.iterator().hasNext()) {
         throw new ConfigException(

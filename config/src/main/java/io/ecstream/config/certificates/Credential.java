@@ -32,14 +32,14 @@ public record Credential(List<X509Certificate> chain, PrivateKey key) {
   private static final int PEM_LINE_LENGTH = 64;
 
   /** Throws {@link ConfigException} if a file is missing or invalid. */
-  public static Credential read(TlsFiles files) {
+  public static Credential read(IdentityFiles files) {
     List<X509Certificate> chain = readCertificates(files.certificateFile());
     String algorithm = chain.getFirst().getPublicKey().getAlgorithm();
     return new Credential(chain, readKey(files.keyFile(), algorithm));
   }
 
   /** Like {@link #read}, but also throws unless the key belongs to the first certificate. */
-  public static Credential readVerifiedPair(TlsFiles files) {
+  public static Credential readVerifiedPair(IdentityFiles files) {
     Credential credential = read(files);
     try {
       if (credential.hasMatchingKey()) {
@@ -106,7 +106,7 @@ public record Credential(List<X509Certificate> chain, PrivateKey key) {
   }
 
   /** Writes the certificate last, so that its presence implies a complete key file. */
-  void write(TlsFiles files) throws IOException {
+  void write(IdentityFiles files) throws IOException {
     Files.deleteIfExists(files.keyFile());
     Files.createFile(
         files.keyFile(),

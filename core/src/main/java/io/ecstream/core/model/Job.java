@@ -11,6 +11,7 @@ import java.util.Set;
  * Everything that determines the results of an ordered sequence of micro-batches.
  *
  * @param columns only used to read inputs, and therefore not part of the fingerprint
+ * @param challengers affect no result until one is {@linkplain #promoteChallenger promoted}
  */
 public record Job(
     List<Feature> features,
@@ -20,7 +21,8 @@ public record Job(
     OptimizerSettings optimizer,
     int maxBatchEvents,
     InputColumns columns,
-    HashSettings hashing) {
+    HashSettings hashing,
+    List<Challenger> challengers) {
   public static final int DEFAULT_MAX_BATCH_EVENTS = 500;
   public static final int MAX_BATCH_FEATURE_BYTES = 4 << 20;
   public static final int MAX_FEATURES = 16_384;
@@ -36,30 +38,51 @@ public record Job(
           "initial_model.weights has %d values for %d features; give one weight for each feature, where each category counts as one"
               .formatted(initialWeights.size(), features.size()));
     }
-    for (int index = 0; index < initialWeights.size(); index++) {
-      validateWeight(
-          features.get(index),
-          optimizer,
-          "initial_model.weights[" + index + "]",
-          initialWeights.get(index));
-    }
-    optimizer.validateCoefficient("initial_model.intercept", initialIntercept);
     if (maxBatchEvents < 1 || maxBatchEvents > MAX_BATCH_EVENTS) {
       throw new IllegalArgumentException(
           "batch.max_events is %d; use a number from 1 to %d"
               .formatted(maxBatchEvents, MAX_BATCH_EVENTS));
     }
-    optimizer.validateWeightDecay(maxBatchEvents);
+    validateOptimizer(optimizer, features, initialWeights, initialIntercept, maxBatchEvents);
+    challengers = List.copyOf(challengers);
+    Challenger.validateList(challengers);
+    for (Challenger challenger : challengers) {
+      try {
+        validateOptimizer(
+            challenger.optimizer(), features, initialWeights, initialIntercept, maxBatchEvents);
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException(
+            "challenger '%s': %s".formatted(challenger.name(), e.getMessage()), e);
+      }
+    }
     columns.validateNames(features);
     hashing.validateFeatures(features);
-    if (optimizer.l1() != 0 && features.stream().anyMatch(Feature::isHashed)) {
-      throw new IllegalArgumentException(
-          "optimizer.l1 does not apply to hashed columns; remove it, or give them categories instead");
-    }
     if (columns.labelValues() != null && loss != Loss.LOGISTIC) {
       throw new IllegalArgumentException(
           "columns.negative_label and columns.positive_label need the logistic loss; remove them");
     }
+  }
+
+  /** Creates a job without challengers. */
+  public Job(
+      List<Feature> features,
+      List<Double> initialWeights,
+      double initialIntercept,
+      Loss loss,
+      OptimizerSettings optimizer,
+      int maxBatchEvents,
+      InputColumns columns,
+      HashSettings hashing) {
+    this(
+        features,
+        initialWeights,
+        initialIntercept,
+        loss,
+        optimizer,
+        maxBatchEvents,
+        columns,
+        hashing,
+        List.of());
   }
 
   /** Creates a job with the default column names. */
@@ -101,12 +124,21 @@ public record Job(
         settings,
         maxBatchEvents,
         columns,
-        hashing);
+        hashing,
+        challengers);
   }
 
   public Job withMaxBatchEvents(int eventCount) {
     return new Job(
-        features, initialWeights, initialIntercept, loss, optimizer, eventCount, columns, hashing);
+        features,
+        initialWeights,
+        initialIntercept,
+        loss,
+        optimizer,
+        eventCount,
+        columns,
+        hashing,
+        challengers);
   }
 
   public Job withColumns(InputColumns names) {
@@ -118,7 +150,8 @@ public record Job(
         optimizer,
         maxBatchEvents,
         names,
-        hashing);
+        hashing,
+        challengers);
   }
 
   public Job withHashing(HashSettings settings) {
@@ -130,7 +163,40 @@ public record Job(
         optimizer,
         maxBatchEvents,
         columns,
-        settings);
+        settings,
+        challengers);
+  }
+
+  public Job withChallengers(List<Challenger> list) {
+    return new Job(
+        features,
+        initialWeights,
+        initialIntercept,
+        loss,
+        optimizer,
+        maxBatchEvents,
+        columns,
+        hashing,
+        list);
+  }
+
+  /**
+   * Returns this job with the optimizer of the challenger {@code name}, and without that
+   * challenger.
+   *
+   * @throws IllegalArgumentException if it has no such challenger
+   */
+  public Job promoteChallenger(String name) {
+    for (Challenger challenger : challengers) {
+      if (challenger.name().equals(name)) {
+        return withOptimizer(challenger.optimizer())
+            .withChallengers(
+                challengers.stream().filter(other -> !other.equals(challenger)).toList());
+      }
+    }
+    throw new IllegalArgumentException(
+        "the job has no challenger '%s'; its challengers are %s"
+            .formatted(name, challengers.stream().map(Challenger::name).toList()));
   }
 
   public boolean hasHashedColumns() {
@@ -147,6 +213,27 @@ public record Job(
    */
   public boolean hasSameHashLayout(Job other) {
     return new HashLayout(this).hasSameIndexes(new HashLayout(other));
+  }
+
+  private static void validateOptimizer(
+      OptimizerSettings optimizer,
+      List<Feature> features,
+      List<Double> initialWeights,
+      double initialIntercept,
+      int maxBatchEvents) {
+    for (int index = 0; index < initialWeights.size(); index++) {
+      validateWeight(
+          features.get(index),
+          optimizer,
+          "initial_model.weights[" + index + "]",
+          initialWeights.get(index));
+    }
+    optimizer.validateCoefficient("initial_model.intercept", initialIntercept);
+    optimizer.validateWeightDecay(maxBatchEvents);
+    if (optimizer.l1() != 0 && features.stream().anyMatch(Feature::isHashed)) {
+      throw new IllegalArgumentException(
+          "optimizer.l1 does not apply to hashed columns; remove it, or give them categories instead");
+    }
   }
 
   /** Refuses a dense weight from which an update could overflow, or which has no effect. */

@@ -41,11 +41,7 @@ final class JobFingerprint {
     }
     appendDouble("intercept", job.initialIntercept());
     appendEnum("loss", job.loss());
-    appendEnum("type", job.optimizer().type());
-    appendDouble("learning_rate", job.optimizer().learningRate());
-    appendDouble("l1", job.optimizer().l1());
-    appendDouble("l2", job.optimizer().l2());
-    appendDouble("gradient_clip", job.optimizer().gradientClip());
+    appendOptimizer(job.optimizer());
     appendLine("max_events", Integer.toString(job.maxBatchEvents()));
     if (job.hasHashedColumns()) {
       appendLine("hash_bits", Integer.toString(job.hashing().bits()));
@@ -53,6 +49,18 @@ final class JobFingerprint {
     for (HashSettings.Cross cross : job.hashing().crosses()) {
       cross.listColumns().forEach(name -> appendText("cross", name));
     }
+    for (Challenger challenger : job.challengers()) {
+      appendText("challenger", challenger.name());
+      appendOptimizer(challenger.optimizer());
+    }
+  }
+
+  private void appendOptimizer(OptimizerSettings optimizer) {
+    appendEnum("type", optimizer.type());
+    appendDouble("learning_rate", optimizer.learningRate());
+    appendDouble("l1", optimizer.l1());
+    appendDouble("l2", optimizer.l2());
+    appendDouble("gradient_clip", optimizer.gradientClip());
   }
 
   private void appendText(String key, String value) {

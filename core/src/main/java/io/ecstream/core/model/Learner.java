@@ -67,6 +67,11 @@ public final class Learner {
     return hashedIndexes.length > 0;
   }
 
+  /** Returns whether the sinks need the labelled rows, for hashed weights or for challengers. */
+  public boolean trainsOnSinks() {
+    return hasHashedColumns() || !job.challengers().isEmpty();
+  }
+
   /** Returns the feature indexes of the hashed columns. The array is shared: do not modify it. */
   public int[] getHashedIndexes() {
     return hashedIndexes;

@@ -13,8 +13,7 @@ public record OptimizerSettings(
   private static final double MAX_SGD_COEFFICIENT = 1e300;
   private static final double MAX_ADAPTIVE_COEFFICIENT = 1e100;
 
-  public static final OptimizerSettings DEFAULTS =
-      new OptimizerSettings(Type.SGD, Type.SGD.getDefaultLearningRate(), 0, 0, 100);
+  public static final OptimizerSettings DEFAULTS = createDefaults(Type.SGD);
 
   public OptimizerSettings {
     double minLearningRate = type == Type.FTRL ? MIN_FTRL_LEARNING_RATE : 0;
@@ -29,6 +28,10 @@ public record OptimizerSettings(
               + l1
               + ", but only ftrl applies it; set optimizer.type to ftrl or remove optimizer.l1");
     }
+  }
+
+  public static OptimizerSettings createDefaults(Type type) {
+    return new OptimizerSettings(type, type.getDefaultLearningRate(), 0, 0, 100);
   }
 
   /** Refuses a coefficient from which an update could overflow. */

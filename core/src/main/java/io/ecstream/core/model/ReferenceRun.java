@@ -45,6 +45,12 @@ public final class ReferenceRun {
     restoreModel(model, previous);
   }
 
+  /** Replaces the job, and makes {@code promoted}, which belongs to it, the next version. */
+  public synchronized void promoteModel(Model promoted, Job job) {
+    learner = new Learner(job);
+    restoreModel(promoted, job);
+  }
+
   /** Makes {@code saved}, which belongs to {@code savedJob}, the next version. */
   public synchronized void restoreModel(Model saved, Job savedJob) {
     model = learner.convertModel(saved, savedJob, model.getVersion() + 1);

@@ -6,13 +6,16 @@ package io.ecstream.core.plan;
  *
  * <ul>
  *   <li>{@code CODED}: a round trip to the processors for each update;
- *   <li>{@code LOOKAHEAD}: the sink's link, for each labelled row;
+ *   <li>{@code LOOKAHEAD}: the link of a training sink or, if they are few, of a source, for each
+ *       labelled row;
  *   <li>{@code HANDOFF}: a hop between holders for each run.
  * </ul>
  *
- * The first plan with spare capacity is chosen, and otherwise the less utilized of the last two.
- * Two sources both hold and train every run, so they need no hop and never use {@code LOOKAHEAD}.
- * All plans can be in flight at once, so a switch causes no pause.
+ * Two sources use {@code CODED} while it has spare capacity, and otherwise {@code HANDOFF}: both
+ * hold and train every run, so they need no hop. More sources use {@code LOOKAHEAD}, the only plan
+ * under which no committed run waits for a holder, unless the link lacks spare capacity and is the
+ * more utilized resource (journal/training-pair.md). All plans can be in flight at once, so a
+ * switch causes no pause.
  */
 public final class PlanSelector {
   /** Sources lengthen their runs until the runs of all together start this far apart. */
@@ -23,14 +26,20 @@ public final class PlanSelector {
   /** The most updates that may queue for one round trip each. */
   public static final int MAX_PENDING_UPDATES = 2;
 
-  /** 1 Gbit/s. */
-  private static final double LINK_BYTES_PER_NANO = 0.125;
+  /** 10 Gbit/s. */
+  private static final double LINK_BYTES_PER_NANO = 1.25;
+
+  /**
+   * The bytes that the sources must be able to send under {@code LOOKAHEAD} for each labelled byte:
+   * 4.7 for its copy, its pieces and both training sinks, and 70% more to drain a backlog.
+   */
+  private static final double SOURCE_BYTES_PER_LABELLED_BYTE = 8;
 
   private static final double RATE_WINDOW_NANOS = 100e6;
   private static final long ROUND_TRIP_WINDOW_NANOS = 1_000_000_000;
 
   private final Plan configuredPlan;
-  private boolean needsHops;
+  private int sourceCount;
   private double updatesPerNano;
   private double labelledBytesPerNano;
   private long lastDecayNanos;
@@ -49,7 +58,7 @@ public final class PlanSelector {
   }
 
   public void setSourceCount(int sourceCount) {
-    needsHops = sourceCount > 2;
+    this.sourceCount = sourceCount;
   }
 
   /** Notes the arrival of updates whose labelled rows have {@code labelledBytes} when packed. */
@@ -75,15 +84,22 @@ public final class PlanSelector {
       return configuredPlan;
     }
     decayRates(nowNanos);
-    if (updatesPerNano * meanRoundTripNanos <= MAX_SPARE_UTILIZATION
-        && pendingUpdateCount <= MAX_PENDING_UPDATES) {
-      return Plan.CODED;
+    if (sourceCount <= 2) {
+      return updatesPerNano * meanRoundTripNanos <= MAX_SPARE_UTILIZATION
+              && pendingUpdateCount <= MAX_PENDING_UPDATES
+          ? Plan.CODED
+          : Plan.HANDOFF;
     }
-    double linkUtilization = labelledBytesPerNano / LINK_BYTES_PER_NANO;
-    return needsHops
-            && linkUtilization <= Math.max(MAX_SPARE_UTILIZATION, estimateHandoffUtilization())
+    return estimateLinkUtilization()
+            <= Math.max(MAX_SPARE_UTILIZATION, estimateHandoffUtilization())
         ? Plan.LOOKAHEAD
         : Plan.HANDOFF;
+  }
+
+  /** Is that of a training sink, or of a source while another has failed, whichever is higher. */
+  private double estimateLinkUtilization() {
+    double sourceFactor = SOURCE_BYTES_PER_LABELLED_BYTE / (sourceCount - 1);
+    return Math.max(1, sourceFactor) * labelledBytesPerNano / LINK_BYTES_PER_NANO;
   }
 
   /** Is 0 until a round trip is known, so that a backlog does not flood a restarted sink. */

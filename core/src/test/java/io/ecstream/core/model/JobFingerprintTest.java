@@ -44,6 +44,21 @@ class JobFingerprintTest {
         """;
     assertThat(job.computeFingerprint())
         .isEqualTo(UUID.nameUUIDFromBytes(expectedEncoding.getBytes(UTF_8)).toString());
+    String challengerEncoding =
+        """
+        challenger=61
+        type=sgd
+        learning_rate=3f2a36e2eb1c432d
+        l1=0000000000000000
+        l2=0000000000000000
+        gradient_clip=4059000000000000
+        """;
+    assertThat(
+            job.withChallengers(List.of(new Challenger("a", OptimizerSettings.DEFAULTS)))
+                .computeFingerprint())
+        .isEqualTo(
+            UUID.nameUUIDFromBytes((expectedEncoding + challengerEncoding).getBytes(UTF_8))
+                .toString());
   }
 
   @ParameterizedTest
@@ -76,12 +91,17 @@ class JobFingerprintTest {
   @Test
   void coversEveryComponentOfAJob() {
     assertThat(
-            Stream.of(Job.class, Feature.class, OptimizerSettings.class, HashSettings.class)
+            Stream.of(
+                    Job.class,
+                    Feature.class,
+                    OptimizerSettings.class,
+                    HashSettings.class,
+                    Challenger.class)
                 .flatMap(type -> Stream.of(type.getRecordComponents()))
                 .map(RecordComponent::getName))
         .as("the record components; add a new one to JobFingerprint as its class comment describes")
         // The names of the input columns affect no result, so they are not in the fingerprint.
         .filteredOn(name -> !name.equals("columns"))
-        .hasSize(21);
+        .hasSize(24);
   }
 }

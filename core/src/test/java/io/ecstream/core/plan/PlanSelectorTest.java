@@ -16,15 +16,27 @@ class PlanSelectorTest {
 
   @ParameterizedTest
   @CsvSource({
-    "50, 44000, 1, CODED",
-    "50, 44000, 20, LOOKAHEAD",
-    "3000, 880, 1, LOOKAHEAD",
-    "3000, 44000, 1, HANDOFF",
-    "3000, 44000, 20, HANDOFF",
-    "3000, 44000, 80, LOOKAHEAD"
+    "2, 50, 44000, 1, CODED",
+    "2, 50, 44000, 20, HANDOFF",
+    "2, 3000, 880, 1, HANDOFF",
+    "3, 1, 880, 1, LOOKAHEAD",
+    "3, 3000, 880, 1, LOOKAHEAD",
+    "3, 1000, 44000, 1, LOOKAHEAD",
+    "3, 3000, 44000, 1, HANDOFF",
+    "4, 3000, 44000, 1, HANDOFF",
+    "8, 4000, 44000, 1, LOOKAHEAD",
+    "16, 10000, 19000, 1, LOOKAHEAD",
+    "8, 30000, 44000, 1, HANDOFF",
+    "8, 30000, 44000, 20, HANDOFF",
+    "8, 30000, 44000, 80, LOOKAHEAD"
   })
-  void selectsTheLeastUtilizedResource(
-      int updatesPerSecond, int bytesPerUpdate, long roundTripMillis, Plan expected) {
+  void selectsThePlanByTheSourcesAndTheUtilization(
+      int sourceCount,
+      int updatesPerSecond,
+      int bytesPerUpdate,
+      long roundTripMillis,
+      Plan expected) {
+    selector.setSourceCount(sourceCount);
     recordSecond(updatesPerSecond, bytesPerUpdate, roundTripMillis);
 
     assertThat(selector.selectPlan(1, (double) (roundTripMillis * MILLI_NANOS), nowNanos))
@@ -32,13 +44,9 @@ class PlanSelectorTest {
   }
 
   @Test
-  void twoSourcesLeaveCodedForHandoff() {
-    assertThat(new PlanSelector(Plan.AUTO, 2, 0).selectPlan(50, 1e6, 0)).isEqualTo(Plan.HANDOFF);
-  }
-
-  @Test
   void leavesCodedForABacklogAndReturnsWhenTheLoadEnds() {
-    assertThat(selector.selectPlan(50, 1e6, nowNanos)).isEqualTo(Plan.LOOKAHEAD);
+    selector.setSourceCount(2);
+    assertThat(selector.selectPlan(50, 1e6, nowNanos)).isEqualTo(Plan.HANDOFF);
 
     recordSecond(3000, 44_000, 1);
     assertThat(selector.selectPlan(1, 1e6, nowNanos + SECOND_NANOS)).isEqualTo(Plan.CODED);
@@ -46,7 +54,7 @@ class PlanSelectorTest {
 
   @Test
   void keepsHandoffThroughABriefQueue() {
-    recordSecond(3000, 44_000, 1);
+    recordSecond(30_000, 44_000, 1);
     selector.recordRoundTrip(300 * MILLI_NANOS, nowNanos);
 
     assertThat(selector.selectPlan(500, 300e6, nowNanos)).isEqualTo(Plan.HANDOFF);

@@ -25,16 +25,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionRegistration {
   private final int[] leaderIds;
-  private final int positionLeaderId;
-  private final BitSet registeredPartitions = new BitSet();
+  private final BitSet partitionsWithoutRound = new BitSet();
   private final Map<Integer, List<ProducerRecord<byte[], byte[]>>> roundsByLeaderId =
       new HashMap<>();
 
   /** {@code partitions} are all those of the result topic, in any order. */
   PartitionRegistration(List<PartitionInfo> partitions, @Nullable Node positionLeader) {
-    this.positionLeaderId = getId(positionLeader);
     this.leaderIds = new int[partitions.size()];
-    partitions.forEach(info -> leaderIds[info.partition()] = getId(info.leader()));
+    for (PartitionInfo info : partitions) {
+      leaderIds[info.partition()] = getId(info.leader());
+      partitionsWithoutRound.set(info.partition(), getId(info.leader()) != getId(positionLeader));
+    }
   }
 
   /** Returns the partition that Kafka's producer selects for {@code key}. */
@@ -44,12 +45,17 @@ final class PartitionRegistration {
 
   /** Returns whether a write to {@code partition} could collide with another registration. */
   boolean needsRound(int partition) {
-    return !registeredPartitions.get(partition) && leaderIds[partition] != positionLeaderId;
+    return partitionsWithoutRound.get(partition);
+  }
+
+  /** Returns whether any partition {@link #needsRound}. */
+  boolean hasPartitionWithoutRound() {
+    return !partitionsWithoutRound.isEmpty();
   }
 
   /** {@code record} is the transaction's first of {@code partition}. */
   void addToRound(int partition, ProducerRecord<byte[], byte[]> record) {
-    registeredPartitions.set(partition);
+    partitionsWithoutRound.clear(partition);
     roundsByLeaderId.computeIfAbsent(leaderIds[partition], _ -> new ArrayList<>()).add(record);
   }
 

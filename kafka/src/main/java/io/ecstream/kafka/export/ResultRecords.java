@@ -77,24 +77,20 @@ final class ResultRecords implements SegmentWriter.RecordSource {
       if (polledBatches.isEmpty() && hasUnpolledResults()) {
         pollSubscriber(encodedBatches.isEmpty() ? timeout : Duration.ZERO);
       }
-      // The caller would only wait for another thread to encode the first task.
-      List<ResultColumns> ownBatches = encodedBatches.isEmpty() ? takeTaskBatches() : List.of();
-      while (!polledBatches.isEmpty() && encodedBatches.size() < MAX_TASK_COUNT) {
-        List<ResultColumns> batches = takeTaskBatches();
-        encodedBatches.add(CompletableFuture.supplyAsync(() -> encodeBatches(batches)));
-      }
-      if (ownBatches.isEmpty() && encodedBatches.isEmpty()) {
+      if (!hasQueuedBatches()) {
         return false;
       }
-      var encoded =
-          ownBatches.isEmpty()
-              ? KafkaClients.awaitResult(encodedBatches.remove())
-              : encodeBatches(ownBatches);
-      encoded.removeIf(record -> isSkipped.test(record.value()));
-      records = encoded;
-      nextIndex = 0;
+      loadNextTask();
     }
     return true;
+  }
+
+  @Override
+  public boolean hasPolledRecord() throws InterruptedException {
+    while (nextIndex == records.size() && hasQueuedBatches()) {
+      loadNextTask();
+    }
+    return nextIndex < records.size();
   }
 
   /** A record without a key is the last of a batch, and the filter omits it. Do not send it. */
@@ -109,10 +105,27 @@ final class ResultRecords implements SegmentWriter.RecordSource {
   }
 
   boolean isExhausted() {
-    return !hasUnpolledResults()
-        && polledBatches.isEmpty()
-        && encodedBatches.isEmpty()
-        && nextIndex == records.size();
+    return !hasUnpolledResults() && !hasQueuedBatches() && nextIndex == records.size();
+  }
+
+  private boolean hasQueuedBatches() {
+    return !polledBatches.isEmpty() || !encodedBatches.isEmpty();
+  }
+
+  private void loadNextTask() throws InterruptedException {
+    // The caller would only wait for another thread to encode the first task.
+    List<ResultColumns> ownBatches = encodedBatches.isEmpty() ? takeTaskBatches() : List.of();
+    while (!polledBatches.isEmpty() && encodedBatches.size() < MAX_TASK_COUNT) {
+      List<ResultColumns> batches = takeTaskBatches();
+      encodedBatches.add(CompletableFuture.supplyAsync(() -> encodeBatches(batches)));
+    }
+    var encoded =
+        ownBatches.isEmpty()
+            ? KafkaClients.awaitResult(encodedBatches.remove())
+            : encodeBatches(ownBatches);
+    encoded.removeIf(record -> isSkipped.test(record.value()));
+    records = encoded;
+    nextIndex = 0;
   }
 
   private void pollSubscriber(Duration timeout) throws InterruptedException {

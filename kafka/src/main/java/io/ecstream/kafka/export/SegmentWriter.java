@@ -12,17 +12,23 @@ import org.apache.kafka.clients.producer.ProducerRecord;
  * Writes the segments of open transactions. A segment has three phases:
  *
  * <ol>
- *   <li>It collects the available records, until the earliest time for a write.
+ *   <li>It collects records until the earliest time for a write, and then polled ones until it has
+ *       a record of each partition that needs a round.
  *   <li>It sends the rounds of the {@link PartitionRegistration}.
- *   <li>It sends the other records, and adds those that arrive meanwhile, up to the first one that
+ *   <li>It sends the other polled records, and those of one more poll, up to the first one that
  *       needs a further round.
  * </ol>
+ *
+ * <p>No phase polls until the source is empty, which at a high rate it hardly ever is.
  */
 final class SegmentWriter implements AutoCloseable {
   /** A sequence of records. One without a key only advances the position, and is not sent. */
   interface RecordSource {
     /** Returns whether there is a next record. Each poll waits up to {@code timeout}. */
     boolean pollRecords(Duration timeout) throws InterruptedException;
+
+    /** Returns whether an earlier poll has received a next record. */
+    boolean hasPolledRecord() throws InterruptedException;
 
     ProducerRecord<byte[], byte[]> peekRecord();
 
@@ -74,21 +80,13 @@ final class SegmentWriter implements AutoCloseable {
     Segment segment = new Segment();
     do {
       collectRecord(segment.takeRecord(records), registration);
-    } while (segment.byteCount < maxBytes && awaitRecord(records));
+    } while (segment.byteCount < maxBytes && hasRecordToCollect(records, registration));
     TimeUnit.NANOSECONDS.sleep(earliestWriteNanos - System.nanoTime());
     sendRounds(registration);
     sender.startSends();
-    while (segment.byteCount < maxBytes && records.pollRecords(Duration.ZERO)) {
-      byte[] key = records.peekRecord().key();
-      if (key == null) {
-        segment.takeRecord(records);
-        continue;
-      }
-      int partition = registration.computePartition(key);
-      if (registration.needsRound(partition)) {
-        break;
-      }
-      sender.addRecord(partition, segment.takeRecord(records));
+    addPolledRecords(segment, records, registration, maxBytes);
+    if (segment.byteCount < maxBytes && records.pollRecords(Duration.ZERO)) {
+      addPolledRecords(segment, records, registration, maxBytes);
     }
     sender.awaitSends();
     return segment;
@@ -112,6 +110,23 @@ final class SegmentWriter implements AutoCloseable {
     }
   }
 
+  private void addPolledRecords(
+      Segment segment, RecordSource records, PartitionRegistration registration, long maxBytes)
+      throws InterruptedException {
+    while (segment.byteCount < maxBytes && records.hasPolledRecord()) {
+      byte[] key = records.peekRecord().key();
+      if (key == null) {
+        segment.takeRecord(records);
+        continue;
+      }
+      int partition = registration.computePartition(key);
+      if (registration.needsRound(partition)) {
+        return;
+      }
+      sender.addRecord(partition, segment.takeRecord(records));
+    }
+  }
+
   private void sendRounds(PartitionRegistration registration) throws InterruptedException {
     boolean isFlushed = true;
     for (List<ProducerRecord<byte[], byte[]>> round : registration.takeRounds()) {
@@ -121,10 +136,11 @@ final class SegmentWriter implements AutoCloseable {
     }
   }
 
-  /** Waits until the earliest write. A record that is already there needs no clock reading. */
-  private boolean awaitRecord(RecordSource records) throws InterruptedException {
-    return records.pollRecords(Duration.ZERO)
-        || records.pollRecords(
-            Duration.ofNanos(Math.max(0, earliestWriteNanos - System.nanoTime())));
+  private boolean hasRecordToCollect(RecordSource records, PartitionRegistration registration)
+      throws InterruptedException {
+    long delayNanos = earliestWriteNanos - System.nanoTime();
+    return delayNanos > 0
+        ? records.pollRecords(Duration.ofNanos(delayNanos))
+        : registration.hasPartitionWithoutRound() && records.hasPolledRecord();
   }
 }

@@ -89,7 +89,7 @@ public final class JoinJson {
   }
 
   /** {@code labelId} is the result of {@link #decodeLabelId}, and the outcome's id unless null. */
-  public Outcome decodeLabel(byte @Nullable [] value, @Nullable String labelId) {
+  public EventOutcome decodeLabel(byte @Nullable [] value, @Nullable String labelId) {
     EventFields fields =
         JsonFields.convertValues(JsonFields.readValues(value), names, FieldNames.LABEL + 1);
     if (labelId == null) {
@@ -99,8 +99,8 @@ public final class JoinJson {
           "the label has the fields '%s' and '%s', expected one of them"
               .formatted(names.getName(FieldNames.EVENT_ID), LABEL_ID_FIELD));
     }
-    Outcome label =
-        new Outcome(
+    EventOutcome label =
+        new EventOutcome(
             labelId != null ? labelId : fields.formatId(),
             fields.stream,
             fields.numbers[FieldNames.LABEL],
@@ -118,7 +118,7 @@ public final class JoinJson {
     return label;
   }
 
-  public static Outcome decodeResult(byte @Nullable [] value) {
+  public static EventOutcome decodeResult(byte @Nullable [] value) {
     List<JsonValue> values = JsonFields.readValues(value);
     double prediction =
         values.stream()
@@ -126,7 +126,7 @@ public final class JoinJson {
             .mapToDouble(JsonValue::convertToNumber)
             .findFirst()
             .orElse(Double.NaN);
-    Outcome result = convertOutcome(values, FieldNames.DEFAULTS, prediction);
+    EventOutcome result = convertOutcome(values, FieldNames.DEFAULTS, prediction);
     if (result.stream() == null || Double.isNaN(result.prediction())) {
       throw new InvalidEventException(
           "field 'stream' or 'probability' is absent, expected a result of 'ecstream kafka export'");
@@ -191,11 +191,11 @@ public final class JoinJson {
     return field == FieldNames.LABEL || field == FieldNames.SERVED_PREDICTION;
   }
 
-  private static Outcome convertOutcome(
+  private static EventOutcome convertOutcome(
       List<JsonValue> values, FieldNames names, double prediction) {
     EventFields fields = JsonFields.convertValues(values, names, FieldNames.LABEL + 1);
     JsonFields.requireId(fields, names);
-    return new Outcome(
+    return new EventOutcome(
         fields.formatId(), fields.stream, fields.numbers[FieldNames.LABEL], prediction);
   }
 }

@@ -6,8 +6,8 @@ import io.ecstream.client.Event;
 import io.ecstream.config.fields.FieldNames;
 import io.ecstream.kafka.format.EventDecoder;
 import io.ecstream.kafka.format.EventFormat;
+import io.ecstream.kafka.format.EventOutcome;
 import io.ecstream.kafka.format.JoinJson;
-import io.ecstream.kafka.format.Outcome;
 import io.ecstream.kafka.join.JoinInput.Kind;
 import io.ecstream.protocol.EventValidator;
 import io.ecstream.protocol.InvalidEventException;
@@ -78,7 +78,7 @@ final class InputDecoder {
     if (!isKept(id)) {
       return List.of();
     }
-    Outcome result = JoinJson.decodeResult(value);
+    EventOutcome result = JoinJson.decodeResult(value);
     return Double.isNaN(result.label())
         ? List.of(
             new JoinInput(Kind.RESULT, id, "", result.stream(), result.prediction(), 0, source))
@@ -91,7 +91,7 @@ final class InputDecoder {
     if (labelId == null && !isKept(JoinJson.decodeId(value, format))) {
       return List.of();
     }
-    Outcome label = json.decodeLabel(value, labelId);
+    EventOutcome label = json.decodeLabel(value, labelId);
     if (options.matchesStreams() && label.stream() == null) {
       throw new InvalidEventException(
           "field '%s' is absent, which --match-streams requires in a label"

@@ -20,14 +20,14 @@ final class Membership implements AutoCloseable {
   private static final int MAX_MEMBER_COUNT = 8;
 
   /** Exceeds the time in which the others take over, or stop their own heartbeats. */
-  private static final int TAKEOVER_ROUND_COUNT = 3 * MemberTable.TIMEOUT_ROUND_COUNT;
+  private static final int TAKEOVER_ROUND_COUNT = 3 * LivenessTable.TIMEOUT_ROUND_COUNT;
 
   private record Member(Producer producer, int slotIndex, long joinNumber) {}
 
   private final ClientConfig cluster;
   private final GroupId group;
   private final ProducerInspector inspector;
-  private final MemberTable table = new MemberTable();
+  private final LivenessTable table = new LivenessTable();
   private @Nullable Member member;
   private long heartbeatCount;
   private long silentRoundCount;
@@ -50,7 +50,7 @@ final class Membership implements AutoCloseable {
     }
     try {
       member.producer.commitCursor(
-          MemberTable.encodeHeartbeat(member.joinNumber, ++heartbeatCount));
+          LivenessTable.encodeHeartbeat(member.joinNumber, ++heartbeatCount));
       return table.computeAssignment(member.slotIndex, member.joinNumber);
     } catch (ProducerFencedException _) {
       member.producer.close();

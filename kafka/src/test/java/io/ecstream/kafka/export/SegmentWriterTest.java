@@ -21,6 +21,8 @@ import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Broker b leads the partitions b and b + 3, and broker 0 also the position topic. */
 @Timeout(60)
@@ -31,6 +33,7 @@ class SegmentWriterTest {
   private final Queue<ProducerRecord<byte[], byte[]>> queue = new ConcurrentLinkedQueue<>();
   private final List<Integer> sentCountsAtFlush = new CopyOnWriteArrayList<>();
   private Runnable onFlush = () -> {};
+  private Runnable onPoll = () -> {};
 
   private final MockProducer<byte[], byte[]> producer =
       new MockProducer<>(true, null, new ByteArraySerializer(), new ByteArraySerializer()) {
@@ -86,6 +89,29 @@ class SegmentWriterTest {
     assertThat(queue).hasSize(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void endsAlthoughEveryPollHasNewRecords(int brokerCount) throws InterruptedException {
+    IntStream.range(0, 10).forEach(index -> addRecord(index % 2));
+    onPoll = () -> addRecord(1);
+
+    writeSegment(brokerCount, 1 << 20, LONG_TIMEOUT);
+
+    assertThat(producer.history()).hasSize(11);
+  }
+
+  @Test
+  void startsItsWritesBeforeItHasCollectedABacklog() throws InterruptedException {
+    IntStream.range(0, 1000).forEach(index -> addRecord(index % PARTITION_COUNT));
+    List<Integer> queuedCountsAtFlush = new CopyOnWriteArrayList<>();
+    onFlush = () -> queuedCountsAtFlush.add(queue.size());
+
+    writeSegment(3, Long.MAX_VALUE, LONG_TIMEOUT);
+
+    assertThat(queuedCountsAtFlush).containsExactly(1000 - PARTITION_COUNT, 1000 - PARTITION_COUNT);
+    assertThat(producer.history()).hasSize(1000);
+  }
+
   @Test
   void endsAtTheSizeLimitAndSendsNoRecordWithoutAKey() throws InterruptedException {
     addRecord(0);
@@ -132,9 +158,18 @@ class SegmentWriterTest {
             .toList();
     SegmentWriter.RecordSource records =
         new SegmentWriter.RecordSource() {
+          private int polledCount = queue.size();
+
           @Override
           public boolean pollRecords(Duration timeout) {
-            return !queue.isEmpty();
+            onPoll.run();
+            polledCount = queue.size();
+            return hasPolledRecord();
+          }
+
+          @Override
+          public boolean hasPolledRecord() {
+            return polledCount > 0;
           }
 
           @Override
@@ -145,6 +180,7 @@ class SegmentWriterTest {
           @Override
           public ProducerRecord<byte[], byte[]> takeRecord() {
             takenRecords.add(queue.element());
+            polledCount--;
             return queue.remove();
           }
         };

@@ -1,7 +1,7 @@
 package io.ecstream.server.admin;
 
-import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.MetadataState;
+import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.runtime.Responder;
 import io.grpc.Status;
 import java.util.function.Consumer;

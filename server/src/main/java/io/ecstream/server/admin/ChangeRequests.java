@@ -13,12 +13,14 @@ import io.ecstream.protocol.v1.ExportModelRequest;
 import io.ecstream.protocol.v1.FreezeModelRequest;
 import io.ecstream.protocol.v1.ImportModelRequest;
 import io.ecstream.protocol.v1.ImportModelResponse;
+import io.ecstream.protocol.v1.PromoteModelRequest;
 import io.ecstream.protocol.v1.RollBackModelRequest;
 import io.ecstream.protocol.v1.UpdateJobRequest;
+import io.ecstream.server.challengers.ChallengerTrainer;
 import io.ecstream.server.metadata.JobCatalog;
-import io.ecstream.server.metadata.JobCodec;
-import io.ecstream.server.metadata.MetadataReplica;
-import io.ecstream.server.metadata.Outcome;
+import io.ecstream.server.metadata.command.Outcome;
+import io.ecstream.server.metadata.models.JobCodec;
+import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Responder;
 import io.ecstream.server.scoring.ModelCodec;
@@ -62,12 +64,15 @@ public final class ChangeRequests {
   private final JobCatalog jobs;
   private final HistoryRequests history;
   private final SinkTables tables;
+  private final ChallengerTrainer challengers;
 
   public ChangeRequests(
       Environment environment,
       MetadataReplica replica,
       HistoryRequests history,
-      SinkTables tables) {
+      SinkTables tables,
+      ChallengerTrainer challengers) {
+    this.challengers = challengers;
     this.tables = tables;
     this.environment = environment;
     this.replica = replica;
@@ -109,6 +114,10 @@ public final class ChangeRequests {
                 ExportModelRequest.newBuilder().setModelVersion(request.getModelVersion()).build(),
                 status -> failCall(call, status),
                 saved -> submitChange(call, () -> createRollback(saved))));
+  }
+
+  public void promoteModel(PromoteModelRequest request, Responder<ChangeResponse> responder) {
+    startCall(request.getChangeToken(), null, responder, call -> startPromotion(call, request));
   }
 
   public void freezeModel(FreezeModelRequest request, Responder<ChangeResponse> responder) {
@@ -182,6 +191,24 @@ public final class ChangeRequests {
     }
   }
 
+  /** The challenger first trains on the labels that were committed before the call. */
+  private void startPromotion(ChangeCall call, PromoteModelRequest request) {
+    long epoch = request.getExpectedJobEpoch();
+    JobEntry job;
+    try {
+      requireLatestEpoch(epoch);
+      job = createJobEntry(getLatestLearner().getJob().promoteChallenger(request.getChallenger()));
+    } catch (IllegalArgumentException exception) {
+      failCall(call, Status.INVALID_ARGUMENT.withDescription(exception.getMessage()));
+      return;
+    }
+    Consumer<Status> failure = status -> failCall(call, status);
+    Consumer<Model> completion =
+        model -> submitChange(call, epoch, () -> createPromotion(job, model));
+    history.awaitScoring(
+        failure, _ -> challengers.readModel(epoch, request.getChallenger(), failure, completion));
+  }
+
   /**
    * A refusal is committed before it is reported, because the change can become valid before a
    * delayed attempt arrives. If an earlier attempt was ordered, the call gets that response
@@ -212,13 +239,26 @@ public final class ChangeRequests {
   }
 
   private ChangeModel.Builder createJobUpdate(UpdateJobRequest request, Job job) {
-    long epoch = jobs.getLatestEpoch();
-    if (request.getExpectedJobEpoch() != epoch) {
+    requireLatestEpoch(request.getExpectedJobEpoch());
+    return createCommand(ChangeKind.CHANGE_KIND_JOB_UPDATE).setJob(createJobEntry(job));
+  }
+
+  private ChangeModel.Builder createPromotion(JobEntry job, Model model) {
+    tables.loader().addImport(model);
+    return setRestoredModel(createCommand(ChangeKind.CHANGE_KIND_PROMOTION).setJob(job), model);
+  }
+
+  private void requireLatestEpoch(long expectedEpoch) {
+    if (expectedEpoch != jobs.getLatestEpoch()) {
       throw new IllegalArgumentException(
           "expected_job_epoch is %d, but the latest job has epoch %d; read that job, then repeat the update"
-              .formatted(request.getExpectedJobEpoch(), epoch));
+              .formatted(expectedEpoch, jobs.getLatestEpoch()));
     }
+  }
 
+  /** Throws {@link IllegalArgumentException} unless {@code job} may replace the latest one. */
+  private JobEntry createJobEntry(Job job) {
+    long epoch = jobs.getLatestEpoch();
     Job previous = getLatestLearner().getJob();
     previous.validateSuccessor(job);
     TableLoader.validateHeap(job);
@@ -231,15 +271,14 @@ public final class ChangeRequests {
     }
     boolean keepsNames = previous.hasSameInputs(job);
     // Sources join requests up to the first job's limit. The request size never rises, so that a
-    // job
-    // that the cluster has run remains valid.
+    // job that the cluster has run remains valid.
     int maxRequestEvents = jobs.describeJob(epoch).getMaxRequestEvents();
     job.validateBatchCapacity(
         Math.max(maxRequestEvents, jobs.getLearner(0).getJob().getBatchEventLimit()));
     JobEntry.Builder entry =
         JobCodec.encodeJob(job, keepsNames ? jobs.getFeaturesEpoch(epoch) : epoch + 1).toBuilder();
     entry.getDescriptionBuilder().setMaxRequestEvents(maxRequestEvents);
-    return createCommand(ChangeKind.CHANGE_KIND_JOB_UPDATE).setJob(entry);
+    return entry.build();
   }
 
   /**
@@ -269,7 +308,7 @@ public final class ChangeRequests {
       command.getChangeBuilder().setImportedModel(request.getCoefficients());
       return command;
     }
-    tables.loader().addTable(model);
+    tables.loader().addImport(model);
     return setRestoredModel(command, model);
   }
 

@@ -7,7 +7,7 @@ import io.ecstream.protocol.v1.GetJobRequest;
 import io.ecstream.protocol.v1.JobFileResponse;
 import io.ecstream.protocol.v1.ListModelsResponse;
 import io.ecstream.server.metadata.JobCatalog;
-import io.ecstream.server.metadata.MetadataReplica;
+import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Responder;
 import io.ecstream.server.runtime.Timeouts;
@@ -153,7 +153,8 @@ public final class HistoryRequests {
             replica.getState().getOrder().getNextBatch(), environment.getNanoTime(), reader));
   }
 
-  private void awaitScoring(Consumer<Status> failure, Consumer<KeptModels> reader) {
+  /** Runs {@code reader} once this sink has finished everything that is committed now. */
+  void awaitScoring(Consumer<Status> failure, Consumer<KeptModels> reader) {
     waitingCalls.addLast(
         new WaitingCall(replica.getState().getOrder().getNextBatch(), failure, reader));
     if (waitingCalls.size() > MAX_WAITING_CALLS) {

@@ -5,7 +5,7 @@ import io.ecstream.protocol.v1.ExportModelRequest;
 import io.ecstream.protocol.v1.ModelSummary;
 import io.ecstream.protocol.v1.ModelSummary.Reason;
 import io.ecstream.server.metadata.MetadataState;
-import io.ecstream.server.metadata.ModelHistory;
+import io.ecstream.server.metadata.models.ModelHistory;
 import io.ecstream.server.scoring.ModelCodec;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.SavedModel;

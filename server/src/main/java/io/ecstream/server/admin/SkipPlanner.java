@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.ecstream.protocol.SkippedOffsets;
 import io.ecstream.protocol.v1.OffsetRange;
 import io.ecstream.protocol.v1.SkipLostEventsResponse;
-import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.metadata.order.BatchOrder;
 import io.ecstream.server.wire.AppliedSkip;
 import io.ecstream.server.wire.EntrySkip;
 import io.ecstream.server.wire.MarkedEntries;

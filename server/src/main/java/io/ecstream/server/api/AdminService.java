@@ -32,6 +32,7 @@ import io.ecstream.protocol.v1.ListProducersRequest;
 import io.ecstream.protocol.v1.ListProducersResponse;
 import io.ecstream.protocol.v1.MemberList;
 import io.ecstream.protocol.v1.ProducerDescription;
+import io.ecstream.protocol.v1.PromoteModelRequest;
 import io.ecstream.protocol.v1.RollBackModelRequest;
 import io.ecstream.protocol.v1.SkipLostEventsRequest;
 import io.ecstream.protocol.v1.SkipLostEventsResponse;
@@ -171,6 +172,12 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
   public void rollBackModel(RollBackModelRequest request, StreamObserver<ChangeResponse> observer) {
     GrpcResponder.forwardCall(
         environment, observer, responder -> changes.rollBackModel(request, responder));
+  }
+
+  @Override
+  public void promoteModel(PromoteModelRequest request, StreamObserver<ChangeResponse> observer) {
+    GrpcResponder.forwardCall(
+        environment, observer, responder -> changes.promoteModel(request, responder));
   }
 
   @Override

@@ -7,10 +7,10 @@ import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.security.Caller;
-import io.ecstream.server.source.PreparedRequest;
 import io.ecstream.server.source.ProduceCall;
 import io.ecstream.server.source.RequestPreparer;
 import io.ecstream.server.source.SourceRole;
+import io.ecstream.server.source.ValidatedRequest;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -190,7 +190,7 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
 
   private Runnable prepareHandler(ProduceRequest request) {
     try {
-      PreparedRequest prepared = preparer.prepareRequest(request);
+      ValidatedRequest prepared = preparer.prepareRequest(request);
       return () -> source.handleRequest(call, prepared);
     } catch (IllegalArgumentException exception) {
       ProduceResponse response =

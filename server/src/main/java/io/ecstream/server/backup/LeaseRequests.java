@@ -2,8 +2,8 @@ package io.ecstream.server.backup;
 
 import io.ecstream.protocol.v1.BackupLeaseRequest;
 import io.ecstream.protocol.v1.BackupLeaseResponse;
-import io.ecstream.server.metadata.MetadataReplica;
-import io.ecstream.server.metadata.Outcome;
+import io.ecstream.server.metadata.command.Outcome;
+import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.runtime.Responder;
 import io.ecstream.server.wire.BackupLease;
 import io.ecstream.server.wire.Command;

@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>a majority and every witness report, because no node has received an entry above the
  *       position that it reports; or
- *   <li>a majority with an admitted controller reports, and so do all backups of each missing
- *       witness, because each entry that it received is known to a backup or to every controller;
+ *   <li>a majority with an admitted controller reports, and so do all partners of each missing
+ *       witness, because each entry that it received is known to a partner or to every controller;
  *       or
  *   <li>all controllers report, because each committed entry is on a disk other than this one.
  *       Unless the other two are admitted, two disks may be lost or old, so the witnesses must
@@ -49,9 +49,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The witnesses are those of the latest list in their own reports, or that the most up-to-date
  * log confirms. This controller's disk and file may be too old to tell. A list stays in force until
- * a witness and its backup have applied a later one, and one of those two must report; or until the
- * confirmation of a later one is released, and then every log that it could admit has that entry.
- * So no list that is out of force can admit.
+ * a witness and its partner have applied a later one, and one of those two must report; or until
+ * the confirmation of a later one is delivered, and then every log that it could admit has that
+ * entry. So no list that is out of force can admit.
  */
 final class AdmissionRule {
   /** How long a controller may be unresponsive before the witnesses stand in for it. */
@@ -211,7 +211,7 @@ final class AdmissionRule {
     return marks.getMarks().keySet();
   }
 
-  /** Returns whether a later start or else every later release involves a witness of the fence. */
+  /** Returns whether a later start or else every later delivery involves a witness of the fence. */
   boolean isFenceWitnessed(long term) {
     return isWitnessQuorum(Maps.filterValues(fenceTerms, fence -> fence >= term).keySet());
   }
@@ -332,7 +332,7 @@ final class AdmissionRule {
       return hasForeignTerm() ? Optional.of(describeForeignLog(best)) : Optional.empty();
     }
     if (isSoleLog(best)) {
-      return hasBackupsOfMissingWitnesses(reply)
+      return hasPartnersOfMissingWitnesses(reply)
           ? Optional.empty()
           : Optional.of(
               "only %s has a log, which may lack commits, and %s are unreachable or have restarted; start the other controllers with their data_directory"
@@ -394,11 +394,11 @@ final class AdmissionRule {
   }
 
   private boolean canOmitWitnesses(StatusQuery query) {
-    return hasBackupsOfMissingWitnesses(query)
+    return hasPartnersOfMissingWitnesses(query)
         && (query.getMissingWitnessIdsList().isEmpty() || hasAdmittedController());
   }
 
-  private boolean hasBackupsOfMissingWitnesses(StatusQuery query) {
+  private boolean hasPartnersOfMissingWitnesses(StatusQuery query) {
     return query.getWitnessEpoch() == getLatestList().getEpoch()
         && !Witnesses.containsBackedWitness(getLatestList(), query.getMissingWitnessIdsList());
   }

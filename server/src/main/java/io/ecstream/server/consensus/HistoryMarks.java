@@ -35,7 +35,7 @@ final class HistoryMarks {
   }
 
   /**
-   * Returns whether {@code witnessIds} include a witness and its backup, or omit no such pair. One
+   * Returns whether {@code witnessIds} include a witness and its partner, or omit no such pair. One
    * zone's witnesses may thus be down, and no single zone decides while two others are unheard.
    */
   boolean isQuorum(Set<String> witnessIds, WitnessList latestList) {

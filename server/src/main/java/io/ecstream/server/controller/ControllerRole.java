@@ -7,7 +7,7 @@ import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.server.consensus.Consensus;
 import io.ecstream.server.metadata.MetadataState;
-import io.ecstream.server.metadata.VersionReporter;
+import io.ecstream.server.metadata.replica.VersionReporter;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.runtime.Role;
@@ -38,10 +38,10 @@ public final class ControllerRole implements Role {
   private final String jobFingerprint;
   private final List<String> peerIds;
   private final ProposalRouter router;
-  private final ReleaseRule releaseRule = new ReleaseRule();
-  private final CommitAnnouncer announcer = new CommitAnnouncer(releaseRule);
+  private final DeliveryRule deliveryRule = new DeliveryRule();
+  private final CommitAnnouncer announcer = new CommitAnnouncer(deliveryRule);
   private final ProposalTail tail = new ProposalTail(MAX_TAIL_BYTES);
-  private final FollowerSet followers;
+  private final ReplicaFeedSet feeds;
   private final VersionReporter versionReporter;
   private MetadataState state = new MetadataState();
 
@@ -59,14 +59,18 @@ public final class ControllerRole implements Role {
             .toList();
     router = new ProposalRouter(consensus, environment.getNetwork(), peerIds);
     versionReporter = new VersionReporter(environment.getNodeId(), this::submitOwnProposal);
-    followers =
-        new FollowerSet(
+    feeds =
+        new ReplicaFeedSet(
             config,
             environment.getNetwork(),
-            releaseRule,
+            deliveryRule,
             nodeId ->
-                new MetadataFollower(
-                    nodeId, environment.getNetwork(), tail, releaseRule, () -> state.toSnapshot()));
+                new ReplicaFeed(
+                    nodeId,
+                    environment.getNetwork(),
+                    tail,
+                    deliveryRule,
+                    () -> state.toSnapshot()));
 
     Gauge.builder("ecstream.controller.applied.proposals", tail::getEndCount)
         .description("Committed proposals that this controller has applied")
@@ -80,8 +84,8 @@ public final class ControllerRole implements Role {
   @Override
   public void handleMessage(String senderId, NodeMessage message) {
     boolean isPeer = peerIds.contains(senderId);
-    MetadataFollower follower = followers.findFollower(senderId);
-    if (followers.isRemoved(senderId)) {
+    ReplicaFeed feed = feeds.findFeed(senderId);
+    if (feeds.isRemoved(senderId)) {
       environment
           .getNetwork()
           .send(
@@ -89,18 +93,18 @@ public final class ControllerRole implements Role {
               NodeMessage.newBuilder()
                   .setRemovalNotice(RemovalNotice.getDefaultInstance())
                   .build());
-    } else if (message.hasPropose() && (isPeer || follower != null)) {
+    } else if (message.hasPropose() && (isPeer || feed != null)) {
       router.routeProposal(senderId, message.getPropose(), environment.getNanoTime());
     } else if (message.hasFollowMetadata()
-        && followers.mayBeWitness(
+        && feeds.mayBeWitness(
             senderId, message.getFollowMetadata().getWitnessReport().getWitnessList())) {
       FollowMetadata request = message.getFollowMetadata();
       recordWitness(senderId, request.getWitnessReport());
-      if (follower != null && consensus.isInQuorum()) {
-        followers.recordReceivedCount(request.getAppliedCount());
-        follower.answerRequest(request, getAppliedPosition(), environment.getNanoTime());
+      if (feed != null && consensus.isInQuorum()) {
+        feeds.recordReceivedCount(request.getAppliedCount());
+        feed.answerRequest(request, getAppliedPosition(), environment.getNanoTime());
       }
-    } else if (message.hasWitnessReport() && follower != null) {
+    } else if (message.hasWitnessReport() && feed != null) {
       recordWitness(senderId, message.getWitnessReport());
     } else if (message.hasConsensusControl() && isPeer) {
       consensus.handleControlMessage(senderId, message.getConsensusControl());
@@ -117,7 +121,7 @@ public final class ControllerRole implements Role {
     if (!consensus.isInQuorum()) {
       return CONTROLLER_POLL_INTERVAL_NANOS;
     }
-    followers.recordQuorum();
+    feeds.recordQuorum();
     long nowNanos = environment.getNanoTime();
     versionReporter.poll(state, nowNanos);
     return Math.min(CONTROLLER_POLL_INTERVAL_NANOS, pushUpdates(nowNanos));
@@ -141,20 +145,20 @@ public final class ControllerRole implements Role {
   /** Returns the longest acceptable delay before the next call. */
   private long pushUpdates(long nowNanos) {
     boolean isLeader = consensus.isLeader();
-    List<MetadataFollower> receivers = new ArrayList<>();
-    for (MetadataFollower follower : followers.getFollowers()) {
-      follower.discardUnusedSnapshot(nowNanos);
-      if (isLeader || follower.wasRecentlyBehind(nowNanos)) {
-        receivers.add(follower);
+    List<ReplicaFeed> receivers = new ArrayList<>();
+    for (ReplicaFeed feed : feeds.getFeeds()) {
+      feed.discardUnusedSnapshot(nowNanos);
+      if (isLeader || feed.wasRecentlyBehind(nowNanos)) {
+        receivers.add(feed);
       }
     }
     if (receivers.isEmpty()) {
       return Long.MAX_VALUE;
     }
     HistoryPosition applied = getAppliedPosition();
-    long releasedCount = releaseRule.getReleasedCount(applied);
-    receivers.forEach(follower -> follower.pushUpdates(applied, releasedCount, nowNanos));
-    return announcer.poll(followers.getFollowers(), applied, releasedCount, nowNanos);
+    long deliverableCount = deliveryRule.getDeliverableCount(applied);
+    receivers.forEach(feed -> feed.pushUpdates(applied, deliverableCount, nowNanos));
+    return announcer.poll(feeds.getFeeds(), applied, deliverableCount, nowNanos);
   }
 
   private void submitOwnProposal(ByteString proposal) {
@@ -165,8 +169,8 @@ public final class ControllerRole implements Role {
   }
 
   private void recordWitness(String nodeId, WitnessReport report) {
-    followers.recordWitnessList(report.getWitnessList());
-    releaseRule.recordReport(nodeId, report);
+    feeds.recordWitnessList(report.getWitnessList());
+    deliveryRule.recordReport(nodeId, report);
     consensus.recordWitness(nodeId, report);
   }
 
@@ -181,7 +185,7 @@ public final class ControllerRole implements Role {
       state.verifyDefinition(jobFingerprint);
       environment.getNetwork().raiseClusterVersion(state.getClusterVersion());
       tail.appendProposal(entry, state.getHistoryHash());
-      followers.followMembership(state.getMembers().getMembership(), state.getAppliedCount());
+      feeds.followMembership(state.getMembers().getMembership(), state.getAppliedCount());
     }
 
     @Override
@@ -196,8 +200,8 @@ public final class ControllerRole implements Role {
       state.verifyDefinition(jobFingerprint);
       environment.getNetwork().raiseClusterVersion(state.getClusterVersion());
       tail.restartAt(state.getAppliedCount(), state.getHistoryHash());
-      followers.followMembership(state.getMembers().getMembership(), state.getAppliedCount());
-      followers.getFollowers().forEach(MetadataFollower::discardSnapshot);
+      feeds.followMembership(state.getMembers().getMembership(), state.getAppliedCount());
+      feeds.getFeeds().forEach(ReplicaFeed::discardSnapshot);
     }
 
     @Override

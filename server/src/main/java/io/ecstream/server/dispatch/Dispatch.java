@@ -1,5 +1,6 @@
 package io.ecstream.server.dispatch;
 
+import com.google.common.base.Preconditions;
 import io.ecstream.core.model.Learner;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.Trainer;
@@ -20,6 +21,18 @@ record Dispatch(
     List<String> processorIds,
     DispatchSinks sinks,
     boolean isEarly) {
+
+  Dispatch {
+    OrderedBatch first = entries.getFirst();
+    OrderedBatch last = entries.getLast();
+    Preconditions.checkArgument(
+        last.getBatch() - first.getBatch() == entries.size() - 1
+            && last.getJobEpoch() == first.getJobEpoch()
+            && last.getSinkPair() == first.getSinkPair(),
+        "the entries %s to %s of a dispatch are not consecutive, or differ in job or sink pair",
+        first.getBatch(),
+        last.getBatch());
+  }
 
   int getSinkPair() {
     return entries.getFirst().getSinkPair();

@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.core.model.Learner;
 import io.ecstream.server.metadata.BatchMemory;
-import io.ecstream.server.metadata.BatchOrder;
-import io.ecstream.server.metadata.MetadataReplica;
+import io.ecstream.server.metadata.order.BatchOrder;
+import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.RecordId;
@@ -180,7 +180,7 @@ final class DispatchLoader {
     Purpose purpose = options.purpose();
     Predicate<OrderedBatch> isLoaded = entry -> payloads.containsKey(entry.getRecord().getId());
     for (List<OrderedBatch> part : splitEntries(entries, isLoaded, purpose)) {
-      if (purpose != Purpose.SECOND_TRAINER || !getLearner(part).hasHashedColumns()) {
+      if (purpose != Purpose.SECOND_TRAINER || !getLearner(part).trainsOnSinks()) {
         dispatcher.startDispatch(
             createDispatch(part, options), purpose, payloads, computeLoad(part).payloadBytes());
       }
@@ -195,8 +195,8 @@ final class DispatchLoader {
         nextDispatchId++,
         part,
         learner,
-        // Only the sinks have the hashed weights, so they train whatever the plan is.
-        learner.hasHashedColumns() ? Trainer.TRAINER_SINK : options.trainer(),
+        // Only the sinks have hashed weights and challengers, so they train whatever the plan is.
+        learner.trainsOnSinks() ? Trainer.TRAINER_SINK : options.trainer(),
         purpose.sendsPieces()
             ? pool.selectProcessors(computeLoad(part), options.choice(), nowNanos)
             : List.of(),

@@ -7,9 +7,8 @@ import io.ecstream.core.plan.Plan;
 import io.ecstream.core.plan.PlanSelector;
 import io.ecstream.server.dispatch.DispatchLoader.Options;
 import io.ecstream.server.dispatch.DispatchLoader.Purpose;
-import io.ecstream.server.metadata.BatchMemory;
-import io.ecstream.server.metadata.BatchOrder;
-import io.ecstream.server.metadata.MetadataReplica;
+import io.ecstream.server.metadata.order.BatchOrder;
+import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.runtime.Network;
 import io.ecstream.server.wire.DispatchRequest;
 import io.ecstream.server.wire.OrderedBatch;
@@ -42,7 +41,7 @@ final class DispatchPlanner {
   private final SinkReports reports;
   private final DispatchLoader loader;
   private final EarlyDispatcher earlyDispatcher;
-  private final BatchMemory memory;
+  private final WindowScanner scanner;
   private final boolean isPlanAutomatic;
   private final LinkedHashMap<Long, ServedAttempt> recentAttempts = new LinkedHashMap<>();
   private final Map<Integer, PairWindow> windowsByPair = new HashMap<>();
@@ -56,14 +55,15 @@ final class DispatchPlanner {
       MetadataReplica replica,
       SinkReports reports,
       DispatchLoader loader,
-      EarlyDispatcher earlyDispatcher) {
+      EarlyDispatcher earlyDispatcher,
+      WindowScanner scanner) {
     this.nodeId = nodeId;
     this.network = network;
     this.replica = replica;
     this.reports = reports;
     this.loader = loader;
     this.earlyDispatcher = earlyDispatcher;
-    memory = new BatchMemory(replica.getJobs(), config.dataPieceCount());
+    this.scanner = scanner;
     isPlanAutomatic = config.settings().plan() == Plan.AUTO;
   }
 
@@ -142,7 +142,7 @@ final class DispatchPlanner {
 
   private void pollWindow(int sinkPair, BatchOrder order) {
     PairReports pairReports = reports.getPair(sinkPair);
-    PairWindow window = windowsByPair.computeIfAbsent(sinkPair, _ -> new PairWindow(memory));
+    PairWindow window = windowsByPair.computeIfAbsent(sinkPair, _ -> new PairWindow(scanner));
     if (!window.followReport(pairReports.getFastest(), order)
         || !window.skipOtherRuns(order, sinkPair, nodeId)) {
       return;

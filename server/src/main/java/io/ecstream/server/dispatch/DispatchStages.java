@@ -1,8 +1,9 @@
 package io.ecstream.server.dispatch;
 
 import io.ecstream.config.ClusterConfig;
-import io.ecstream.server.metadata.HistoryEnvironment;
-import io.ecstream.server.metadata.MetadataReplica;
+import io.ecstream.server.metadata.BatchMemory;
+import io.ecstream.server.metadata.replica.HistoryEnvironment;
+import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.wire.NodeMessage;
 import java.util.Optional;
@@ -33,7 +34,10 @@ public final class DispatchStages {
     dispatcher =
         new Dispatcher(environment, config, replica.getJobs(), () -> replica.getState().getOrder());
     loader = new DispatchLoader(environment, config, replica, store, sinkReports, dispatcher);
-    earlyDispatcher = new EarlyDispatcher(environment, config, replica, sinkReports, loader);
+    WindowScanner scanner =
+        new WindowScanner(new BatchMemory(replica.getJobs(), config.dataPieceCount()));
+    earlyDispatcher =
+        new EarlyDispatcher(environment, config, replica, sinkReports, loader, scanner);
     planner =
         new DispatchPlanner(
             environment.getNodeId(),
@@ -42,7 +46,8 @@ public final class DispatchStages {
             replica,
             sinkReports,
             loader,
-            earlyDispatcher);
+            earlyDispatcher,
+            scanner);
   }
 
   /** Returns the number of skips of lost input that preceded these stages. */
@@ -89,6 +94,7 @@ public final class DispatchStages {
   }
 
   public void poll(long nowNanos) {
+    earlyDispatcher.poll(nowNanos);
     planner.poll(nowNanos);
     dispatcher.poll(pair -> sinkReports.getPair(pair).getFastest().getNextBatch(), nowNanos);
   }

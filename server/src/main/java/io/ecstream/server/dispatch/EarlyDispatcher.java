@@ -1,17 +1,19 @@
 package io.ecstream.server.dispatch;
 
 import static io.ecstream.server.runtime.Timeouts.PIECE_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.SCORING_OUTAGE_TIMEOUT_NANOS;
 
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.server.metadata.BatchMemory;
-import io.ecstream.server.metadata.BatchOrder;
-import io.ecstream.server.metadata.EarlyBindings;
-import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.MetadataState;
+import io.ecstream.server.metadata.order.BatchOrder;
+import io.ecstream.server.metadata.order.EarlyBindings;
+import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.runtime.ClusterVersion;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.wire.OrderedBatch;
+import io.ecstream.server.wire.SinkProgress;
 import io.ecstream.server.wire.Trainer;
 import io.micrometer.core.instrument.Counter;
 import java.util.List;
@@ -48,6 +50,7 @@ final class EarlyDispatcher {
   private final SinkReports reports;
   private final DispatchLoader loader;
   private final BatchMemory memory;
+  private final WindowScanner scanner;
   private final PairSelector pairSelector;
   private final Counter usedCounter;
   private final Counter repeatedCounter;
@@ -55,8 +58,10 @@ final class EarlyDispatcher {
   /** The trainer that each committed micro-batch was dispatched for, until the planner takes it. */
   private final NavigableMap<Long, Trainer> trainersByBatch = new TreeMap<>();
 
-  private int sourceCount;
+  /** The micro-batches before this one are a backlog unless they have their results. */
+  private final DelayedBatch backlogEndBatch = new DelayedBatch(SCORING_OUTAGE_TIMEOUT_NANOS);
 
+  private int sourceCount;
   private long uncommittedBytes;
 
   EarlyDispatcher(
@@ -64,11 +69,13 @@ final class EarlyDispatcher {
       ClusterConfig config,
       MetadataReplica replica,
       SinkReports reports,
-      DispatchLoader loader) {
+      DispatchLoader loader,
+      WindowScanner scanner) {
     this.environment = environment;
     this.replica = replica;
     this.reports = reports;
     this.loader = loader;
+    this.scanner = scanner;
     memory = new BatchMemory(replica.getJobs(), config.dataPieceCount());
     pairSelector = new PairSelector(reports, environment.getNodeId().hashCode());
     usedCounter = registerCounter(environment, "used");
@@ -85,6 +92,10 @@ final class EarlyDispatcher {
 
   void replaceConfig(ClusterConfig config) {
     sourceCount = config.getNodeIds(NodeRole.SOURCE).size();
+  }
+
+  void poll(long nowNanos) {
+    backlogEndBatch.recordBatch(replica.getState().getOrder().getNextBatch(), nowNanos);
   }
 
   /** If the result is present, {@code sendListener} runs later, once every message is sent. */
@@ -142,12 +153,18 @@ final class EarlyDispatcher {
         && run.ranges().stream().allMatch(replica.getJobs()::isValidationCurrent);
   }
 
-  /** Is false while the pair has a backlog, which only the holders' disks can absorb. */
+  /**
+   * Is false while the pair has a backlog, which only the holders' disks can absorb. The credit
+   * limits a shorter queue. The congestion window must not, because it shrinks at each hedge, and
+   * slow holders would then cause further hedges (journal/flow-control.md).
+   */
   private boolean hasRoom(int sinkPair, BatchOrder order) {
-    PairReports pairReports = reports.getPair(sinkPair);
-    return uncommittedBytes * sourceCount
-            < MAX_UNCOMMITTED_WINDOWS * pairReports.getFastest().getWindowBytes()
-        && PairWindow.containsOrder(pairReports.getFastest(), order, memory);
+    SinkProgress window = reports.getPair(sinkPair).getFastest();
+    boolean hasBacklog = window.getNextBatch() < backlogEndBatch.getBatch();
+    int batchLimit = hasBacklog ? window.getWindowBatches() : Integer.MAX_VALUE;
+    return window.getWindowBatches() > 0
+        && uncommittedBytes * sourceCount < MAX_UNCOMMITTED_WINDOWS * window.getWindowBytes()
+        && scanner.findEndBatch(window, batchLimit, order) >= order.getNextBatch();
   }
 
   private void recordCommit(UncommittedRun run, List<Dispatch> dispatches, long delayNanos) {

@@ -1,7 +1,7 @@
 package io.ecstream.server.dispatch;
 
 import io.ecstream.server.dispatch.DispatchEncoder.LoadedBatch;
-import io.ecstream.server.metadata.EarlyBindings;
+import io.ecstream.server.metadata.order.EarlyBindings;
 import io.ecstream.server.payload.HashedRows;
 import io.ecstream.server.runtime.Network;
 import io.ecstream.server.wire.Manifest;

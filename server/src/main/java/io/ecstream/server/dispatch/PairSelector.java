@@ -1,11 +1,9 @@
 package io.ecstream.server.dispatch;
 
-import io.ecstream.server.metadata.SinkPairTable;
+import io.ecstream.server.metadata.members.SinkPairTable;
 import io.ecstream.server.wire.SinkPairState;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.Queue;
 
 /**
  * Selects the pair that decodes a source's next early dispatch. The active pairs take turns. One
@@ -15,14 +13,11 @@ final class PairSelector {
   /** Twice the longest interval between the reports of a busy sink. */
   static final long MAX_LAG_NANOS = 60_000_000;
 
-  private record Progress(long nextBatch, long timeNanos) {}
-
   private final SinkReports reports;
 
-  /** The progress of the pair that was ahead, at each selection within {@link #MAX_LAG_NANOS}. */
-  private final Queue<Progress> recentProgress = new ArrayDeque<>();
+  /** The progress of the pair that was ahead. */
+  private final DelayedBatch minNextBatch = new DelayedBatch(MAX_LAG_NANOS);
 
-  private long minNextBatch;
   private long turn;
 
   /** Sources with different values of {@code firstTurn} start with different pairs. */
@@ -43,13 +38,11 @@ final class PairSelector {
     for (int number : numbers) {
       maxNextBatch = Math.max(maxNextBatch, reports.findNextBatch(number, nowNanos));
     }
-    recentProgress.add(new Progress(maxNextBatch, nowNanos));
-    while (nowNanos - recentProgress.element().timeNanos() >= MAX_LAG_NANOS) {
-      minNextBatch = recentProgress.remove().nextBatch();
-    }
+    minNextBatch.recordBatch(maxNextBatch, nowNanos);
     for (int step = 0; step < numbers.length; step++) {
       int number = numbers[Math.floorMod(turn++, numbers.length)];
-      if (reports.findNextBatch(number, nowNanos) >= Math.min(minNextBatch, maxNextBatch)) {
+      if (reports.findNextBatch(number, nowNanos)
+          >= Math.min(minNextBatch.getBatch(), maxNextBatch)) {
         return OptionalInt.of(number);
       }
     }

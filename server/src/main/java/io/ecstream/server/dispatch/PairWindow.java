@@ -1,9 +1,8 @@
 package io.ecstream.server.dispatch;
 
-import io.ecstream.server.metadata.BatchMemory;
-import io.ecstream.server.metadata.BatchOrder;
-import io.ecstream.server.metadata.BatchSpan;
-import io.ecstream.server.metadata.RunBoundaries;
+import io.ecstream.server.metadata.order.BatchOrder;
+import io.ecstream.server.metadata.order.BatchSpan;
+import io.ecstream.server.metadata.order.RunBoundaries;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.SinkProgress;
 import java.util.List;
@@ -11,16 +10,15 @@ import java.util.stream.LongStream;
 
 /** A holder's position in the window of one sink pair. */
 final class PairWindow {
-
-  private final BatchMemory memory;
+  private final WindowScanner scanner;
   private SinkProgress window = SinkProgress.getDefaultInstance();
   private long nextBatch;
 
   /** The end of the order at which {@code window} was found full. */
   private long fullAtEndBatch = -1;
 
-  PairWindow(BatchMemory memory) {
-    this.memory = memory;
+  PairWindow(WindowScanner scanner) {
+    this.scanner = scanner;
   }
 
   /** Takes the report of the sink that is ahead, and returns whether entries may have entered. */
@@ -34,7 +32,7 @@ final class PairWindow {
       window = fastest;
       fullAtEndBatch = -1;
     }
-    nextBatch = Math.max(nextBatch, getStartBatch(window, order));
+    nextBatch = Math.max(nextBatch, WindowScanner.getStartBatch(window, order));
     return nextBatch < order.getNextBatch() && fullAtEndBatch != order.getNextBatch();
   }
 
@@ -58,30 +56,13 @@ final class PairWindow {
   List<OrderedBatch> takeNewEntries(BatchOrder order) {
     long endBatch =
         RunBoundaries.findDispatchEnd(
-            order, getStartBatch(window, order), findEndBatch(window, order, memory));
+            order,
+            WindowScanner.getStartBatch(window, order),
+            scanner.findEndBatch(window, window.getWindowBatches(), order));
     List<OrderedBatch> entries =
         LongStream.range(nextBatch, endBatch).mapToObj(order::getBatch).toList();
     nextBatch = Math.max(nextBatch, endBatch);
     fullAtEndBatch = order.getNextBatch();
     return entries;
-  }
-
-  /** Returns whether {@code window} is open, and reaches the end of {@code order}. */
-  static boolean containsOrder(SinkProgress window, BatchOrder order, BatchMemory memory) {
-    return window.getWindowBatches() > 0
-        && findEndBatch(window, order, memory) >= order.getNextBatch();
-  }
-
-  private static long findEndBatch(SinkProgress window, BatchOrder order, BatchMemory memory) {
-    long endBatch = getStartBatch(window, order);
-    long maxEndBatch = Math.min(order.getNextBatch(), endBatch + window.getWindowBatches());
-    for (long bytes = 0; endBatch < maxEndBatch && bytes < window.getWindowBytes(); endBatch++) {
-      bytes += memory.computeWindowBytes(order.getBatch(endBatch), window.getSinkPair());
-    }
-    return endBatch;
-  }
-
-  private static long getStartBatch(SinkProgress window, BatchOrder order) {
-    return Math.max(window.getNextBatch(), order.getCheckpoint().getNextBatch());
   }
 }

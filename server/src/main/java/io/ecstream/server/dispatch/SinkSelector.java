@@ -1,8 +1,8 @@
 package io.ecstream.server.dispatch;
 
-import io.ecstream.server.metadata.MemberTable;
 import io.ecstream.server.metadata.MetadataState;
-import io.ecstream.server.metadata.SinkPairTable;
+import io.ecstream.server.metadata.members.MemberTable;
+import io.ecstream.server.metadata.members.SinkPairTable;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.SinkPairState;
 import io.ecstream.server.wire.SinkProgress;

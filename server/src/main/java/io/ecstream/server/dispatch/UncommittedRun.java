@@ -1,8 +1,8 @@
 package io.ecstream.server.dispatch;
 
 import com.google.protobuf.ByteString;
-import io.ecstream.server.metadata.BatchOrder;
-import io.ecstream.server.metadata.RunBoundaries;
+import io.ecstream.server.metadata.order.BatchOrder;
+import io.ecstream.server.metadata.order.RunBoundaries;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.ProducerRange;
 import io.ecstream.server.wire.RecordReference;

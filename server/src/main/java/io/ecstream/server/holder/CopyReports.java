@@ -3,7 +3,7 @@ package io.ecstream.server.holder;
 import static io.ecstream.server.runtime.Timeouts.COPY_REPORT_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.LIVENESS_TIMEOUT_NANOS;
 
-import io.ecstream.server.metadata.MetadataReplica;
+import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.wire.CopyReport;

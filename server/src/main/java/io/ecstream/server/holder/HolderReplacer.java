@@ -3,9 +3,9 @@ package io.ecstream.server.holder;
 import static io.ecstream.server.runtime.Timeouts.HOLDER_SCAN_INTERVAL_NANOS;
 
 import io.ecstream.server.membership.ClusterView;
-import io.ecstream.server.metadata.BatchOrder;
-import io.ecstream.server.metadata.BatchSpan;
-import io.ecstream.server.metadata.MetadataReplica;
+import io.ecstream.server.metadata.order.BatchOrder;
+import io.ecstream.server.metadata.order.BatchSpan;
+import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.runtime.NodeLiveness;
 import io.ecstream.server.wire.AddHolder;

@@ -2,9 +2,9 @@ package io.ecstream.server.holder;
 
 import static io.ecstream.server.runtime.Timeouts.INPUT_LOSS_TIMEOUT_NANOS;
 
-import io.ecstream.server.metadata.BatchOrder;
-import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.TableRules;
+import io.ecstream.server.metadata.order.BatchOrder;
+import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.wire.CopyReport;
 import io.ecstream.server.wire.OrderedBatch;

@@ -3,10 +3,10 @@ package io.ecstream.server.holder;
 import static io.ecstream.server.runtime.Timeouts.PAYLOAD_RECLAIM_INTERVAL_NANOS;
 
 import io.ecstream.server.dispatch.SinkReports;
-import io.ecstream.server.metadata.BacklogCharge;
-import io.ecstream.server.metadata.BatchOrder;
-import io.ecstream.server.metadata.BatchSpan;
-import io.ecstream.server.metadata.MetadataReplica;
+import io.ecstream.server.metadata.command.BacklogCharge;
+import io.ecstream.server.metadata.order.BatchOrder;
+import io.ecstream.server.metadata.order.BatchSpan;
+import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.runtime.Checksums;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;

@@ -1,5 +1,6 @@
 package io.ecstream.server.holder;
 
+import com.google.common.base.Preconditions;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.ecstream.server.dispatch.PayloadSource;
@@ -275,6 +276,12 @@ final class PayloadStore implements PayloadSource {
         record.getPayload(),
         stored -> {
           unsyncedBytes -= payloadBytes;
+          int syncedBytes = stored.map(StoredRecord::getValueBytes).orElse(payloadBytes);
+          Preconditions.checkState(
+              syncedBytes == payloadBytes,
+              "the log has synced %s bytes of a payload of %s",
+              syncedBytes,
+              payloadBytes);
           finishAppend(id, entry, stored);
         });
   }

@@ -1,8 +1,8 @@
 package io.ecstream.server.holder;
 
-import io.ecstream.server.metadata.BatchOrder;
-import io.ecstream.server.metadata.BatchSpan;
-import io.ecstream.server.metadata.MetadataReplica;
+import io.ecstream.server.metadata.order.BatchOrder;
+import io.ecstream.server.metadata.order.BatchSpan;
+import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.runtime.Network;
 import io.ecstream.server.wire.BatchRange;
 import io.ecstream.server.wire.NodeMessage;

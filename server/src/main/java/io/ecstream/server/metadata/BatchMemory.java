@@ -1,6 +1,7 @@
 package io.ecstream.server.metadata;
 
 import io.ecstream.core.model.Learner;
+import io.ecstream.server.metadata.order.BatchOrder;
 import io.ecstream.server.wire.OrderedBatch;
 
 /** What a micro-batch in flight counts against a sink's window and a holder's dispatch. */

@@ -8,6 +8,8 @@ import io.ecstream.core.model.FeatureMapping;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
 import io.ecstream.protocol.v1.JobDescription;
+import io.ecstream.server.metadata.models.JobCodec;
+import io.ecstream.server.metadata.models.JobTable;
 import io.ecstream.server.wire.JobEntry;
 import io.ecstream.server.wire.ProducerRange;
 import java.util.function.Supplier;

@@ -46,7 +46,7 @@ public final class Lineage {
    * Returns whether {@code position} is a prefix of this history, which has {@code appliedCount}
    * entries. A position in an evicted segment cannot be verified, so it is not.
    */
-  boolean containsPosition(HistoryPosition position, long appliedCount) {
+  public boolean containsPosition(HistoryPosition position, long appliedCount) {
     long entryCount = position.getEntryCount();
     return entryCount == 0
         || (entryCount <= appliedCount

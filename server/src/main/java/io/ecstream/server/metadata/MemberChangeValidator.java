@@ -5,6 +5,8 @@ import io.ecstream.config.Members;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.ZoneRules;
 import io.ecstream.protocol.v1.Member;
+import io.ecstream.server.metadata.members.MemberTable;
+import io.ecstream.server.metadata.members.SinkPairTable;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;

@@ -1,6 +1,10 @@
 package io.ecstream.server.metadata;
 
 import io.ecstream.protocol.v1.Subscription;
+import io.ecstream.server.metadata.members.MemberTable;
+import io.ecstream.server.metadata.models.TableRegistry;
+import io.ecstream.server.metadata.order.BatchOrder;
+import io.ecstream.server.metadata.order.BatchSpan;
 import io.ecstream.server.runtime.Witnesses;
 import io.ecstream.server.wire.SinkPairState;
 import java.util.Collections;

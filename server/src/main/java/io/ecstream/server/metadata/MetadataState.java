@@ -2,6 +2,21 @@ package io.ecstream.server.metadata;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
+import io.ecstream.server.metadata.command.LimitSets;
+import io.ecstream.server.metadata.command.Outcome;
+import io.ecstream.server.metadata.members.MemberTable;
+import io.ecstream.server.metadata.members.SinkPairTable;
+import io.ecstream.server.metadata.members.VersionTable;
+import io.ecstream.server.metadata.models.JobTable;
+import io.ecstream.server.metadata.models.ModelChanges;
+import io.ecstream.server.metadata.models.ModelHistory;
+import io.ecstream.server.metadata.models.TableRegistry;
+import io.ecstream.server.metadata.order.BatchOrder;
+import io.ecstream.server.metadata.order.SkipTable;
+import io.ecstream.server.metadata.producers.ProducerCharges;
+import io.ecstream.server.metadata.producers.ProducerTable;
+import io.ecstream.server.metadata.subscriptions.BackupLeases;
+import io.ecstream.server.metadata.subscriptions.SubscriptionTable;
 import io.ecstream.server.runtime.ClusterVersion;
 import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.runtime.Histories;
@@ -142,6 +157,16 @@ public final class MetadataState {
         .setEntryCount(appliedCount)
         .setHistoryHash(historyHash)
         .setSegmentToken(lineage.getLastSegment().getToken())
+        .build();
+  }
+
+  /** Returns a snapshot that is reduced to history id, count, hash and last lineage segment. */
+  public MetadataSnapshot createHistoryMark() {
+    return MetadataSnapshot.newBuilder()
+        .setAppliedCount(appliedCount)
+        .setHistoryHash(historyHash)
+        .addLineage(lineage.getLastSegment())
+        .setDefinition(ClusterDefinition.newBuilder().setHistoryId(definition.getHistoryId()))
         .build();
   }
 
@@ -323,7 +348,7 @@ public final class MetadataState {
         nodeId, list.getIncarnation(), list.getCommandsList(), outcomes, producerCharges);
   }
 
-  boolean isDefined() {
+  public boolean isDefined() {
     return getClusterVersion() != 0;
   }
 
@@ -332,7 +357,7 @@ public final class MetadataState {
   }
 
   /** Returns whether a node with {@code sinkCount} sinks in its file may open a session. */
-  boolean acceptsSinkCount(int sinkCount) {
+  public boolean acceptsSinkCount(int sinkCount) {
     // Earlier formats do not name the sinks, and only the file's first pair has their results.
     return !isDefined() || members.isNamed() || sinkCount <= SinkPairTable.SINKS_PER_PAIR;
   }

@@ -1,9 +1,11 @@
 package io.ecstream.server.metadata;
 
 import com.google.common.base.Preconditions;
-import com.google.protobuf.ByteString;
 import io.ecstream.protocol.v1.Member;
 import io.ecstream.protocol.v1.ModelSummary.Reason;
+import io.ecstream.server.metadata.command.LimitSets;
+import io.ecstream.server.metadata.models.UptimeClock;
+import io.ecstream.server.metadata.order.BatchOrder;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.Proposal;
@@ -25,11 +27,6 @@ public record RestorePoint(
     Checkpoint checkpoint,
     Checkpoint clusterCheckpoint,
     List<SavedModel> savedModels) {
-
-  /** Returns the key of the history mark that a source or sink has at {@code state}. */
-  public static ByteString createHistoryMark(MetadataState state) {
-    return HistoryGuard.createMark(state).toByteString();
-  }
 
   /**
    * Returns {@code snapshot} with every micro-batch scored, so that it needs no payload.

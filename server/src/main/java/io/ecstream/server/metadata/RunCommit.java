@@ -2,6 +2,10 @@ package io.ecstream.server.metadata;
 
 import com.google.common.collect.Lists;
 import io.ecstream.protocol.v1.ProduceResponse;
+import io.ecstream.server.metadata.command.BacklogCharge;
+import io.ecstream.server.metadata.command.Outcome;
+import io.ecstream.server.metadata.order.BatchOrder;
+import io.ecstream.server.metadata.producers.ProducerTable;
 import io.ecstream.server.runtime.ClusterVersion;
 import io.ecstream.server.wire.CommitRecord;
 import io.ecstream.server.wire.MetadataLimits;

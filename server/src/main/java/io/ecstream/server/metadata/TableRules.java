@@ -1,6 +1,10 @@
 package io.ecstream.server.metadata;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.server.metadata.command.Outcome;
+import io.ecstream.server.metadata.models.ModelHistory;
+import io.ecstream.server.metadata.models.TableRegistry;
+import io.ecstream.server.metadata.order.BatchOrder;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.MarkedEntries;
 import io.ecstream.server.wire.MetadataLimits;

@@ -7,7 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.module.SimpleModule;
-import io.ecstream.server.monitoring.Endpoint.Response;
+import io.ecstream.server.monitoring.HttpEndpoint.Response;
 import io.ecstream.server.status.ClusterStatus;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
@@ -30,6 +30,7 @@ public final class Dashboard {
   private static final List<String> SCRIPT_NAMES =
       List.of(
           "dashboard.js",
+          "challengers.js",
           "charts.js",
           "delays.js",
           "findings.js",
@@ -55,8 +56,8 @@ public final class Dashboard {
   private Dashboard() {}
 
   /** Returns the endpoints by path. {@code status} is called on the HTTP thread. */
-  public static Map<String, Endpoint> createEndpoints(Supplier<ClusterStatus> status) {
-    Map<String, Endpoint> endpoints = new HashMap<>();
+  public static Map<String, HttpEndpoint> createEndpoints(Supplier<ClusterStatus> status) {
+    Map<String, HttpEndpoint> endpoints = new HashMap<>();
     endpoints.put("/", createFileEndpoint("dashboard.html", "text/html"));
     endpoints.put("/dashboard.css", createFileEndpoint("dashboard.css", "text/css"));
     SCRIPT_NAMES.forEach(
@@ -74,7 +75,7 @@ public final class Dashboard {
     }
   }
 
-  private static Endpoint createFileEndpoint(String name, String mediaType) {
+  private static HttpEndpoint createFileEndpoint(String name, String mediaType) {
     try (InputStream file =
         Objects.requireNonNull(Dashboard.class.getResourceAsStream(name), name)) {
       Response response =

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** Answers with the outcome of a check on the role thread, or 503 if that does not respond. */
-public final class HealthEndpoint implements Endpoint {
+public final class HealthEndpoint implements HttpEndpoint {
   private static final int TIMEOUT_MILLIS = 1_000;
   private static final Response HEALTHY = Response.ofText(HttpResponseStatus.OK, "healthy");
   private static final Response LIVE = Response.ofText(HttpResponseStatus.OK, "live");
@@ -39,7 +39,7 @@ public final class HealthEndpoint implements Endpoint {
   }
 
   /** Returns an endpoint that answers 200 while the role thread runs, whatever other nodes do. */
-  public static Endpoint createLivenessEndpoint(Executor roleExecutor) {
+  public static HttpEndpoint createLivenessEndpoint(Executor roleExecutor) {
     return new HealthEndpoint(roleExecutor, () -> LIVE);
   }
 

@@ -11,7 +11,7 @@ import io.netty.util.concurrent.Promise;
  * Answers with every meter in the Prometheus text format, and with the outcome of a health check.
  * Gauges are read on the event loop.
  */
-public final class MetricsEndpoint implements Endpoint {
+public final class MetricsEndpoint implements HttpEndpoint {
   private static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
   private final PrometheusMeterRegistry registry;

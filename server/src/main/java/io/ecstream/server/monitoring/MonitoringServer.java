@@ -29,7 +29,7 @@ public final class MonitoringServer {
       String address,
       @Nullable Supplier<SslContext> tls,
       AccessPolicy policy,
-      Map<String, Endpoint> endpoints) {
+      Map<String, HttpEndpoint> endpoints) {
     EventLoops.bindListener(
         group,
         address,

@@ -2,7 +2,7 @@ package io.ecstream.server.monitoring;
 
 import io.ecstream.config.TargetHeader;
 import io.ecstream.config.certificates.Identity;
-import io.ecstream.server.monitoring.Endpoint.Response;
+import io.ecstream.server.monitoring.HttpEndpoint.Response;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -40,11 +40,11 @@ final class RequestHandler extends SimpleChannelInboundHandler<HttpObject> {
   /** From the end of its handshake, so that a slow request cannot hold a connection. */
   private static final int ANONYMOUS_TIMEOUT_SECONDS = 10;
 
-  private final Map<String, Endpoint> endpoints;
+  private final Map<String, HttpEndpoint> endpoints;
   private final AccessPolicy policy;
   private boolean isResponsePending;
 
-  RequestHandler(Map<String, Endpoint> endpoints, AccessPolicy policy) {
+  RequestHandler(Map<String, HttpEndpoint> endpoints, AccessPolicy policy) {
     this.policy = policy;
     this.endpoints = endpoints;
   }
@@ -105,7 +105,7 @@ final class RequestHandler extends SimpleChannelInboundHandler<HttpObject> {
               HttpResponseStatus.MISDIRECTED_REQUEST,
               "the header " + TargetHeader.NAME + " names another cluster or node"));
     }
-    Endpoint endpoint = endpoints.get(path);
+    HttpEndpoint endpoint = endpoints.get(path);
     if (endpoint == null) {
       return eventLoop.newSucceededFuture(
           Response.ofText(

@@ -16,23 +16,29 @@ import java.util.concurrent.locks.LockSupport;
  * could find it without its pid file. The other roles stop with their data directories.
  */
 final class ClusterDirectoryWatcher {
-  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
+  /** A check wakes an idle JVM, which takes over 100 us, so many processors check less often. */
+  private static final int MAX_CLUSTER_CHECKS_PER_SECOND = 50;
 
   private ClusterDirectoryWatcher() {}
 
   /** Does nothing under a service manager, which sets no log file and keeps track of its nodes. */
-  static void startIfLaunched(Path configFile) {
+  static void startIfLaunched(Path configFile, int processorCount) {
     if (System.getProperty(LogRotator.LOG_FILE_PROPERTY) != null) {
       Path directory = Objects.requireNonNull(configFile.toAbsolutePath().getParent());
-      Thread.ofPlatform().name("directory-watcher").daemon().start(() -> watchDirectory(directory));
+      Duration interval =
+          Duration.ofSeconds(Math.max(1, processorCount / MAX_CLUSTER_CHECKS_PER_SECOND));
+      Thread.ofPlatform()
+          .name("directory-watcher")
+          .daemon()
+          .start(() -> watchDirectory(directory, interval));
     }
   }
 
-  private static void watchDirectory(Path directory) {
+  private static void watchDirectory(Path directory, Duration interval) {
     try (var _ = FileChannel.open(directory)) {
       FileIdentity identity = new FileIdentity(directory);
       while (true) {
-        LockSupport.parkNanos(CHECK_INTERVAL.toNanos());
+        LockSupport.parkNanos(interval.toNanos());
         identity.verifyPath();
       }
     } catch (FileLostException e) {

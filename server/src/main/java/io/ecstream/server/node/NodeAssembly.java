@@ -2,6 +2,7 @@ package io.ecstream.server.node;
 
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeConfig;
+import io.ecstream.config.NodeRole;
 import io.ecstream.server.api.AdminService;
 import io.ecstream.server.api.IngestService;
 import io.ecstream.server.api.ResultsService;
@@ -10,7 +11,7 @@ import io.ecstream.server.consensus.RaftConsensus;
 import io.ecstream.server.controller.ControllerRole;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.monitoring.Dashboard;
-import io.ecstream.server.monitoring.Endpoint;
+import io.ecstream.server.monitoring.HttpEndpoint;
 import io.ecstream.server.processor.ProcessorRole;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.FatalNodeException;
@@ -95,7 +96,8 @@ final class NodeAssembly {
   }
 
   private void startProcessor(Path configFile) {
-    ClusterDirectoryWatcher.startIfLaunched(configFile);
+    ClusterDirectoryWatcher.startIfLaunched(
+        configFile, config.getNodeIds(NodeRole.PROCESSOR).size());
     preparation.join();
     ProcessorWarmUp.warmUpMessagePath(config, process.getExecutors());
     ProcessorRole processor = new ProcessorRole(environment);
@@ -111,7 +113,7 @@ final class NodeAssembly {
     SinkRole sink = new SinkRole(environment, config, openStorage());
     startApi(List.of(new ResultsService(environment, sink), new AdminService(environment, sink)));
     ObservedSink observedSink = new ObservedSink(environment, config, sink);
-    Map<String, Endpoint> endpoints = Dashboard.createEndpoints(observedSink::getStatus);
+    Map<String, HttpEndpoint> endpoints = Dashboard.createEndpoints(observedSink::getStatus);
     preparation.join();
     process.startRole(observedSink, () -> listRemovedIds(sink.getMetadata()), endpoints);
     process.watchProcessors(configFile, sink.getView());

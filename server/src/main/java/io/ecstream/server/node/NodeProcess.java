@@ -6,8 +6,8 @@ import io.ecstream.config.NodeRole;
 import io.ecstream.config.TargetHeader;
 import io.ecstream.server.membership.ClusterView;
 import io.ecstream.server.monitoring.AccessPolicy;
-import io.ecstream.server.monitoring.Endpoint;
 import io.ecstream.server.monitoring.HealthEndpoint;
+import io.ecstream.server.monitoring.HttpEndpoint;
 import io.ecstream.server.monitoring.MetricsEndpoint;
 import io.ecstream.server.monitoring.MonitoringServer;
 import io.ecstream.server.monitoring.ProcessMetrics;
@@ -106,7 +106,7 @@ final class NodeProcess {
    * @param roleEndpoints further HTTP endpoints, keyed by path
    */
   void startRole(
-      Role nodeRole, Supplier<List<String>> removedIds, Map<String, Endpoint> roleEndpoints) {
+      Role nodeRole, Supplier<List<String>> removedIds, Map<String, HttpEndpoint> roleEndpoints) {
     RemovalObserver role = new RemovalObserver(nodeRole, removedIds);
     network.start(role::handleMessage);
     executors.role().start(role);
@@ -123,8 +123,8 @@ final class NodeProcess {
   }
 
   private void startMonitoring(
-      RemovalObserver role, String httpAddress, Map<String, Endpoint> roleEndpoints) {
-    Map<String, Endpoint> endpoints = new HashMap<>(roleEndpoints);
+      RemovalObserver role, String httpAddress, Map<String, HttpEndpoint> roleEndpoints) {
+    Map<String, HttpEndpoint> endpoints = new HashMap<>(roleEndpoints);
     HealthEndpoint health = new HealthEndpoint(role, executors.role(), network::findRejection);
     endpoints.put("/health", health);
     endpoints.put("/live", HealthEndpoint.createLivenessEndpoint(executors.role()));

@@ -36,6 +36,11 @@ final class RemovalObserver implements Role {
   }
 
   @Override
+  public boolean needsPoll() {
+    return role.needsPoll();
+  }
+
+  @Override
   public boolean isHealthy() {
     return role.isHealthy();
   }

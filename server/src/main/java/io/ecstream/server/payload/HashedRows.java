@@ -57,12 +57,7 @@ public final class HashedRows {
     if (!learner.hasHashedColumns()) {
       return rows.updateModel(learner, model);
     }
-    FloatMatrix features = rows.features();
-    FloatMatrix plain =
-        new FloatMatrix(features.unpackRows(), features.getRowCount(), features.getColumnCount());
-    Rows standardized =
-        new Rows(plain, rows.isStandardized(), rows.labels(), rows.sampleWeights())
-            .standardizeRows(learner);
+    Rows standardized = rows.unpackFeatures(learner);
     return learner.updateModel(
         model,
         standardized.features().viewBytes(),

@@ -92,6 +92,12 @@ public record Rows(
         .unpackLabels();
   }
 
+  /** Returns the rows unpacked and standardized, as {@link Learner#updateModel} reads them. */
+  public Rows unpackFeatures(Learner learner) {
+    FloatMatrix plain = viewMatrix(features.unpackRows(), features.getRowCount());
+    return new Rows(plain, isStandardized, labels, sampleWeights).standardizeRows(learner);
+  }
+
   /** Returns the gradient of the labelled rows. */
   public Gradient computeGradient(Learner learner, double[] coefficients) {
     ByteBuffer labelValues = unpackColumn(labels).asReadOnlyByteBuffer();

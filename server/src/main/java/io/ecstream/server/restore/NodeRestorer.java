@@ -15,7 +15,6 @@ import io.ecstream.protocol.v1.SinkPair;
 import io.ecstream.server.consensus.ControllerDirectory;
 import io.ecstream.server.consensus.RestoredLog;
 import io.ecstream.server.metadata.MetadataState;
-import io.ecstream.server.metadata.RestorePoint;
 import io.ecstream.server.results.ResultKey;
 import io.ecstream.server.results.ResultStore;
 import io.ecstream.server.runtime.FatalNodeException;
@@ -93,7 +92,7 @@ public final class NodeRestorer {
     for (Map.Entry<NodeConfig, Disk> entry : disks.entrySet()) {
       if (entry.getKey().role() != NodeRole.CONTROLLER) {
         SegmentFileWriter history = SegmentFileWriter.createForHistory(entry.getValue(), random);
-        history.appendRecord(RestorePoint.createHistoryMark(state), ByteString.EMPTY);
+        history.appendRecord(state.createHistoryMark().toByteString(), ByteString.EMPTY);
         history.syncRecords();
         tableWriters.add(SegmentFileWriter.createForTables(entry.getValue(), random));
       }

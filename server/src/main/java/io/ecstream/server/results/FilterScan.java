@@ -6,7 +6,7 @@ import io.ecstream.protocol.EventPacker;
 import io.ecstream.protocol.v1.FilteredResults;
 import io.ecstream.protocol.v1.PackedEvents;
 import io.ecstream.protocol.v1.ResultBatch;
-import io.ecstream.server.metadata.SubscriptionFilter;
+import io.ecstream.server.metadata.subscriptions.SubscriptionFilter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

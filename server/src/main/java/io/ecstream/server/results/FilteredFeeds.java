@@ -11,9 +11,9 @@ import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
 import io.ecstream.server.metadata.MetadataState;
-import io.ecstream.server.metadata.SubscriptionFilter;
-import io.ecstream.server.metadata.SubscriptionReader;
-import io.ecstream.server.metadata.SubscriptionTable;
+import io.ecstream.server.metadata.subscriptions.SubscriptionFilter;
+import io.ecstream.server.metadata.subscriptions.SubscriptionReader;
+import io.ecstream.server.metadata.subscriptions.SubscriptionTable;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.runtime.ResponseStream;
 import io.grpc.Status;
@@ -32,7 +32,7 @@ final class FilteredFeeds {
     final PairAnnouncer.Call pairs;
     final ResponseStream<SubscribeResponse> stream;
     final Interval heartbeatInterval;
-    final ResponseSizeLimit sizeLimit = new ResponseSizeLimit();
+    final ResponseSizeLimit sizeLimit = new ResponseSizeLimit(ResultStore.MAX_READ_BYTES);
 
     /** Null if the rows are sent unpacked, which costs a small share of the streams less. */
     final @Nullable IndexedTextEncoder streamEncoder;

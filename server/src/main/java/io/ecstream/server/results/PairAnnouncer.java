@@ -5,7 +5,7 @@ import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.protocol.v1.SinkPair;
 import io.ecstream.protocol.v1.SubscribeResponse;
-import io.ecstream.server.metadata.SinkPairTable;
+import io.ecstream.server.metadata.members.SinkPairTable;
 import io.ecstream.server.wire.SinkPairState;
 import io.grpc.Status;
 import java.util.List;

@@ -4,10 +4,10 @@ import static io.ecstream.server.runtime.Timeouts.FILTER_POLL_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.POSITION_ADVANCE_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.URGENT_ADVANCE_INTERVAL_NANOS;
 
-import io.ecstream.server.metadata.MetadataReplica;
-import io.ecstream.server.metadata.SubscriptionFilter;
-import io.ecstream.server.metadata.SubscriptionPosition;
-import io.ecstream.server.metadata.SubscriptionTable;
+import io.ecstream.server.metadata.replica.MetadataReplica;
+import io.ecstream.server.metadata.subscriptions.SubscriptionFilter;
+import io.ecstream.server.metadata.subscriptions.SubscriptionPosition;
+import io.ecstream.server.metadata.subscriptions.SubscriptionTable;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.wire.Command;
 import io.ecstream.server.wire.SkipResults;

@@ -9,7 +9,12 @@ final class ResponseSizeLimit {
   /** Takes 1 s at 256 kbit/s, which is half of a client's first timeout. */
   private static final int INITIAL_BYTES = 32 << 10;
 
+  private final int finalBytes;
   private int maxBytes = INITIAL_BYTES;
+
+  ResponseSizeLimit(int finalBytes) {
+    this.finalBytes = finalBytes;
+  }
 
   int getMaxBytes() {
     return maxBytes;
@@ -17,6 +22,6 @@ final class ResponseSizeLimit {
 
   /** Call for each response that has results. */
   void recordResponse() {
-    maxBytes = Math.min(maxBytes * 3 / 2, ResultStore.MAX_READ_BYTES);
+    maxBytes = Math.min(maxBytes * 3 / 2, finalBytes);
   }
 }

@@ -1,7 +1,7 @@
 package io.ecstream.server.results;
 
 import io.ecstream.protocol.v1.ResultBatch;
-import io.ecstream.server.metadata.BacklogCharge;
+import io.ecstream.server.metadata.command.BacklogCharge;
 import io.ecstream.server.storage.RecordLog.StoredRecord;
 import org.jspecify.annotations.Nullable;
 

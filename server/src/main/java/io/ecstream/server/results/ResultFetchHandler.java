@@ -1,6 +1,6 @@
 package io.ecstream.server.results;
 
-import io.ecstream.server.metadata.MetadataReplica;
+import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.runtime.Network;
 import io.ecstream.server.wire.FetchResults;
 import io.ecstream.server.wire.FetchedResults;

@@ -1,10 +1,11 @@
 package io.ecstream.server.results;
 
+import com.google.common.base.Preconditions;
 import com.google.protobuf.ByteString;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.OffsetRange;
 import io.ecstream.protocol.v1.ResultBatch;
-import io.ecstream.server.metadata.SkipHistory;
+import io.ecstream.server.metadata.order.SkipHistory;
 import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.storage.RecordLog;
 import io.ecstream.server.storage.RecordLog.StoredRecord;
@@ -224,8 +225,18 @@ public final class ResultStore {
             getEndOffset(batch),
             batch.getSerializedSize(),
             skips.getCount());
-    if (entry.endOffset > retainedOffset && entries.putIfAbsent(entry.firstOffset, entry) == null) {
+    if (entry.endOffset <= retainedOffset) {
+      return;
+    }
+    ResultEntry existing = entries.putIfAbsent(entry.firstOffset, entry);
+    if (existing == null) {
       writer.queueEntry(entry, batch, nowNanos);
+    } else {
+      Preconditions.checkState(
+          existing.endOffset == entry.endOffset,
+          "two micro-batches start at the same offset, but end at %s and %s",
+          existing.endOffset,
+          entry.endOffset);
     }
   }
 
@@ -234,19 +245,28 @@ public final class ResultStore {
    * {@code endOffset} or a gap. {@code completion} may run at once.
    */
   public void readResults(long offset, long endOffset, Consumer<List<ResultBatch>> completion) {
-    readResults(offset, endOffset, MAX_READ_BYTES, completion);
+    readResults(offset, endOffset, _ -> true, MAX_READ_BYTES, completion);
   }
 
-  /** The read ends with the micro-batch at which it reaches {@code maxBytes}. */
+  /**
+   * Reads only the micro-batches whose first offset passes {@code isNeeded}, and ends with the one
+   * at which it reaches {@code maxBytes}.
+   */
   void readResults(
-      long offset, long endOffset, int maxBytes, Consumer<List<ResultBatch>> completion) {
+      long offset,
+      long endOffset,
+      LongPredicate isNeeded,
+      int maxBytes,
+      Consumer<List<ResultBatch>> completion) {
     List<ResultEntry> selected = new ArrayList<>();
     long selectedBytes = 0;
     for (ResultEntry entry = findEntry(offset);
         entry != null && entry.firstOffset < endOffset && selectedBytes < maxBytes;
         entry = entries.get(entry.endOffset)) {
-      selected.add(entry);
-      selectedBytes += entry.chargedBytes;
+      if (isNeeded.test(entry.firstOffset)) {
+        selected.add(entry);
+        selectedBytes += entry.chargedBytes;
+      }
     }
     reader.readEntries(selected, completion);
   }

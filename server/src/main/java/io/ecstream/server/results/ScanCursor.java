@@ -1,7 +1,7 @@
 package io.ecstream.server.results;
 
 import io.ecstream.protocol.v1.FilteredResults;
-import io.ecstream.server.metadata.SubscriptionFilter;
+import io.ecstream.server.metadata.subscriptions.SubscriptionFilter;
 
 /** The progress of one filter through the results, which a {@link ScanScheduler} advances. */
 abstract class ScanCursor {

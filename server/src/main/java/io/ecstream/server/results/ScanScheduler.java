@@ -109,6 +109,7 @@ final class ScanScheduler {
     store.readResults(
         startOffset,
         store.findReadEndOffset(startOffset),
+        _ -> true,
         MAX_READ_BYTES,
         batches -> {
           List<ScanCursor> members = takePeriodicCursors(cursors, batches);
@@ -175,6 +176,7 @@ final class ScanScheduler {
     store.readResults(
         first.nextOffset,
         store.findReadEndOffset(first.nextOffset),
+        _ -> true,
         MAX_READ_BYTES,
         batches -> {
           first.isScanning = false;

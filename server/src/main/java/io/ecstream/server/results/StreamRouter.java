@@ -1,7 +1,7 @@
 package io.ecstream.server.results;
 
 import io.ecstream.protocol.StreamShards;
-import io.ecstream.server.metadata.SubscriptionFilter;
+import io.ecstream.server.metadata.subscriptions.SubscriptionFilter;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -31,8 +31,11 @@ record Stripe(long index, long count, long width) {
     return firstOffset / width % count == index;
   }
 
-  /** Returns the first offset from {@code offset} on whose block is in another stripe. */
-  long findBlockEnd(long offset) {
-    return containsBatch(offset) ? (offset / width + 1) * width : offset;
+  /**
+   * A response may span many blocks, because a call prepares one response at a time
+   * (journal/lagging-subscriber.md). A stripe's response and its send buffer fit into 1 MiB.
+   */
+  int getMaxResponseBytes() {
+    return count > 1 ? ResultStore.MAX_READ_BYTES / 2 : ResultStore.MAX_READ_BYTES;
   }
 }

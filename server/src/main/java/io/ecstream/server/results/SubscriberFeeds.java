@@ -5,8 +5,8 @@ import static io.ecstream.server.runtime.Timeouts.CLIENT_HEARTBEAT_INTERVAL_NANO
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
-import io.ecstream.server.metadata.SubscriptionReader;
-import io.ecstream.server.metadata.SubscriptionTable;
+import io.ecstream.server.metadata.subscriptions.SubscriptionReader;
+import io.ecstream.server.metadata.subscriptions.SubscriptionTable;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.runtime.ResponseStream;
@@ -33,7 +33,7 @@ final class SubscriberFeeds {
     final ResponseStream<SubscribeResponse> stream;
     final Interval heartbeatInterval = Interval.ofNanos(CLIENT_HEARTBEAT_INTERVAL_NANOS);
     final Interval noticeInterval = Interval.ofMillis(NOTICE_INTERVAL_MILLIS);
-    final ResponseSizeLimit sizeLimit = new ResponseSizeLimit();
+    final ResponseSizeLimit sizeLimit;
     long nextOffset;
     long sentOffset;
     long endOffset;
@@ -51,6 +51,7 @@ final class SubscriberFeeds {
       this.reader = reader;
       stripe = Stripe.fromRequest(request);
       readAhead = new ReadAhead(stripe);
+      sizeLimit = new ResponseSizeLimit(stripe.getMaxResponseBytes());
       encoder = new ResponseEncoder(request);
       isNoticesOnly = request.getNoticesOnly();
       this.nextOffset = nextOffset;
@@ -161,7 +162,8 @@ final class SubscriberFeeds {
       feed.readAhead.prefetchResults(store, feed.nextOffset, environment.getNanoTime());
       store.readResults(
           feed.nextOffset,
-          Math.min(readEndOffset, feed.stripe.findBlockEnd(feed.nextOffset)),
+          readEndOffset,
+          feed.stripe::containsBatch,
           feed.sizeLimit.getMaxBytes(),
           batches -> encodeBatches(feed, batches));
     }

@@ -61,6 +61,8 @@ public interface Environment {
     compute(task, completion);
   }
 
-  /** Like {@link #compute}, for a task that blocks on the disk. */
+  /**
+   * Like {@link #compute}, on a thread of its own, for a task that blocks on the disk or is long.
+   */
   <T> void runBlocking(Supplier<T> task, Consumer<T> completion);
 }

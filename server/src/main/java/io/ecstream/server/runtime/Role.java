@@ -22,6 +22,14 @@ public interface Role {
    */
   long poll();
 
+  /**
+   * Returns false if no message since the last {@link #poll} lets any work start. The caller may
+   * then omit the poll that follows those messages.
+   */
+  default boolean needsPoll() {
+    return true;
+  }
+
   /** Returns whether the node can do its work now. */
   boolean isHealthy();
 

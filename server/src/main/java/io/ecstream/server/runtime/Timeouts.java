@@ -65,7 +65,7 @@ public final class Timeouts {
   public static final long CONTROLLER_TIMEOUT_NANOS = MILLISECONDS.toNanos(150);
 
   /** Without a FollowMetadata request, until a controller stops sending to the node. */
-  public static final long FOLLOWER_TIMEOUT_NANOS = MILLISECONDS.toNanos(400);
+  public static final long REPLICA_FEED_TIMEOUT_NANOS = MILLISECONDS.toNanos(400);
 
   /** Between the FollowMetadata requests of a node that may lack entries. */
   public static final long FOLLOW_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
@@ -74,12 +74,12 @@ public final class Timeouts {
   public static final long FOLLOW_KEEPALIVE_INTERVAL_NANOS = 2 * FOLLOW_INTERVAL_NANOS;
 
   /** A controller that does not lead pushes entries for this long to a node that was behind it. */
-  public static final long FOLLOWER_PUSH_DURATION_NANOS = MILLISECONDS.toNanos(200);
+  public static final long REPLICA_FEED_PUSH_DURATION_NANOS = MILLISECONDS.toNanos(200);
 
   /** From the announcement of a commit to two witnesses, until all of them get it. */
   public static final long ANNOUNCEMENT_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(2);
 
-  public static final long FOLLOWER_STALL_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(15);
+  public static final long REPLICA_FEED_STALL_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(15);
   public static final long SNAPSHOT_SEND_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
 
   /** Until a proposal goes to every controller, so that each has it before an election ends. */
@@ -204,9 +204,9 @@ public final class Timeouts {
   public static final long RESULT_SYNC_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
 
   public static final long PROGRESS_REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
-  public static final long BACKUP_FETCH_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
-  public static final long BACKUP_IDLE_DELAY_NANOS = MILLISECONDS.toNanos(10);
-  public static final long BACKUP_RESCAN_INTERVAL_NANOS = MILLISECONDS.toNanos(1000);
+  public static final long RESULT_COPY_FETCH_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
+  public static final long RESULT_COPY_IDLE_DELAY_NANOS = MILLISECONDS.toNanos(10);
+  public static final long RESULT_COPY_RESCAN_INTERVAL_NANOS = MILLISECONDS.toNanos(1000);
 
   /** Before the first fetch of a gap, which reordered shipments usually close. */
   public static final long RESULT_REORDER_TIMEOUT_NANOS = MILLISECONDS.toNanos(10);

@@ -13,8 +13,8 @@ import java.util.Map;
 
 /**
  * The active sources and sinks are the witnesses of the controllers' commits. A witness receives an
- * entry only after one of its backups has been notified of the commit, so a starting controller can
- * ask the backups instead.
+ * entry only after one of its partners has been notified of the commit, so a starting controller
+ * can ask the partners instead.
  */
 public final class Witnesses {
   private Witnesses() {}
@@ -45,12 +45,12 @@ public final class Witnesses {
   }
 
   /** Maps each witness to the witnesses in other zones or, if there are none, to all others. */
-  public static Map<String, List<String>> findBackupIds(WitnessList list) {
+  public static Map<String, List<String>> findPartnerIds(WitnessList list) {
     List<Witness> witnesses = list.getWitnessesList();
     boolean isSingleZone = witnesses.stream().map(Witness::getZone).distinct().count() == 1;
-    Map<String, List<String>> backupIds = new LinkedHashMap<>();
+    Map<String, List<String>> partnerIds = new LinkedHashMap<>();
     for (Witness witness : witnesses) {
-      backupIds.put(
+      partnerIds.put(
           witness.getId(),
           witnesses.stream()
               .filter(other -> !other.equals(witness))
@@ -58,16 +58,16 @@ public final class Witnesses {
               .map(Witness::getId)
               .toList());
     }
-    return backupIds;
+    return partnerIds;
   }
 
   /**
-   * Returns whether {@code ids} include a witness and one of its backups. A starting controller
+   * Returns whether {@code ids} include a witness and one of its partners. A starting controller
    * never does without both, so it learns whatever all of {@code ids} know.
    */
   public static boolean containsBackedWitness(WitnessList list, Collection<String> ids) {
-    Map<String, List<String>> backupIds = findBackupIds(list);
+    Map<String, List<String>> partnerIds = findPartnerIds(list);
     return ids.stream()
-        .anyMatch(id -> !Collections.disjoint(backupIds.getOrDefault(id, List.of()), ids));
+        .anyMatch(id -> !Collections.disjoint(partnerIds.getOrDefault(id, List.of()), ids));
   }
 }

@@ -65,6 +65,7 @@ final class BatchTask {
   private @Nullable PackedEvents events;
   private @Nullable ResultBatch results;
   private @Nullable PackedRows trainingRows;
+  private @Nullable PackedRows labelledRows;
   private @Nullable TrainedModel trainedModel;
   private @Nullable Model computedModel;
   private @Nullable Model scoringModel;
@@ -247,8 +248,9 @@ final class BatchTask {
         "the manifest of micro-batch %s has other row counts than its commit",
         entry.getBatch());
     events = manifest.getEvents();
-    if (manifest.hasTrainingRows() && lacksGradient()) {
-      trainingRows = manifest.getTrainingRows();
+    if (manifest.hasTrainingRows()) {
+      labelledRows = manifest.getTrainingRows();
+      trainingRows = lacksGradient() ? labelledRows : trainingRows;
     }
   }
 
@@ -256,6 +258,11 @@ final class BatchTask {
     if (lacksGradient()) {
       trainedModel = model;
     }
+  }
+
+  /** Call when the task leaves the window. */
+  void notifyListener(BatchListener listener) {
+    listener.handleBatch(entry, scoringModel, labelledRows, results);
   }
 
   boolean isDecodable(int dataPieceCount) {

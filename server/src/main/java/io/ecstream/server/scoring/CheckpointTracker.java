@@ -3,7 +3,7 @@ package io.ecstream.server.scoring;
 import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.protocol.v1.ChangeKind;
 import io.ecstream.protocol.v1.ModelSummary.Reason;
-import io.ecstream.server.metadata.ModelHistory;
+import io.ecstream.server.metadata.models.ModelHistory;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.OrderedBatch;

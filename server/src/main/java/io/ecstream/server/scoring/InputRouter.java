@@ -3,7 +3,7 @@ package io.ecstream.server.scoring;
 import com.google.protobuf.ByteString;
 import io.ecstream.core.coding.ErasureCode;
 import io.ecstream.core.plan.PlanSelector;
-import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.metadata.order.BatchOrder;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.wire.Manifest;
 import io.ecstream.server.wire.Manifests;
@@ -27,6 +27,7 @@ final class InputRouter {
   private final ResultDecoder decoder;
   private final EarlyInputs earlyInputs;
   private final UnboundManifests unboundManifests;
+  private boolean hasReadyInput;
 
   InputRouter(
       Environment environment,
@@ -48,6 +49,15 @@ final class InputRouter {
     earlyInputs = new EarlyInputs(environment.getMaxQueueBytes() / 4);
     unboundManifests =
         new UnboundManifests(environment.getMaxQueueBytes() / 4, this::deliverManifests);
+  }
+
+  /** Most replies precede or follow the k-th, and every second model is a duplicate. */
+  boolean hasReadyInput() {
+    return hasReadyInput;
+  }
+
+  void clearReadyInput() {
+    hasReadyInput = false;
   }
 
   /** Call when {@code task} has entered the window. */
@@ -112,7 +122,10 @@ final class InputRouter {
       deliverInput(
           trained.getFirstBatch() + index,
           model.size(),
-          task -> task.addTrainedModel(new BatchTask.TrainedModel(model, trained.getTrainer())));
+          task -> {
+            hasReadyInput |= task.lacksGradient();
+            task.addTrainedModel(new BatchTask.TrainedModel(model, trained.getTrainer()));
+          });
     }
   }
 
@@ -141,6 +154,7 @@ final class InputRouter {
   /** Returns whether {@code reply} is new, and answers an attempt. */
   private boolean addReply(BatchTask task, PieceReplies replies, PieceReply reply, long nowNanos) {
     Attempt attempt = task.findAttempt();
+    hasReadyInput |= task.lacksGradient();
     if (!task.replies.addReply(replies.getPieceIndex(), reply) || attempt == null) {
       return false;
     }
@@ -166,6 +180,7 @@ final class InputRouter {
       }
       hedgeControl.recordDecodable(task, nowNanos);
       decoder.queueTask(task, nowNanos);
+      hasReadyInput = true;
     }
   }
 }

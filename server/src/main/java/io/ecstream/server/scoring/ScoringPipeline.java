@@ -10,9 +10,9 @@ import io.ecstream.core.plan.Plan;
 import io.ecstream.core.plan.PlanSelector;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.server.metadata.BatchMemory;
-import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.metadata.JobCatalog;
-import io.ecstream.server.metadata.RunBoundaries;
+import io.ecstream.server.metadata.order.BatchOrder;
+import io.ecstream.server.metadata.order.RunBoundaries;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.PeerMonitor;
 import io.ecstream.server.runtime.StageTimers;
@@ -57,6 +57,7 @@ public final class ScoringPipeline {
   private final ForeignUpdateFetcher foreignUpdates;
   private final UpdateChain chain;
   private final ResultDecoder decoder;
+  private final BatchListener listener;
 
   private final TaskWindow window;
   private final List<BatchTask> undispatchedTasks = new ArrayList<>();
@@ -79,7 +80,9 @@ public final class ScoringPipeline {
       PairView pairs,
       LongPredicate isResultMissing,
       ModelLoader loader,
+      BatchListener listener,
       Checkpoint start) {
+    this.listener = listener;
     this.isResultMissing = isResultMissing;
     this.pairs = pairs;
     window = new TaskWindow(start.getNextBatch());
@@ -145,7 +148,10 @@ public final class ScoringPipeline {
     long batch = checkpoint.getNextBatch();
     chain.skipToBatch(
         batch, ModelCodec.readModel(checkpoint, jobs.getLearner(0)), window.getEndBatch());
-    window.removeTasksBefore(batch).forEach(BatchTask::discard);
+    for (BatchTask task : window.removeTasksBefore(batch)) {
+      task.discard();
+      task.notifyListener(listener);
+    }
     commitNanosByEndBatch.headMap(window.getEndBatch(), true).clear();
     checkpoints = new CheckpointTracker(environment, checkpoint);
     hedgeControl.recordSkip(nowNanos);
@@ -184,6 +190,11 @@ public final class ScoringPipeline {
     return inputs.handleReplies(replies);
   }
 
+  /** Returns whether the replies and models since the last poll can advance a stage. */
+  public boolean hasReadyInput() {
+    return inputs.hasReadyInput();
+  }
+
   /**
    * Advances every stage, and returns the results that are next in order.
    *
@@ -202,6 +213,7 @@ public final class ScoringPipeline {
       }
     }
     inputs.bindManifests(order, nowNanos);
+    inputs.clearReadyInput();
     chain.advanceChain();
     publisher.poll();
     decoder.startWorkers();
@@ -261,8 +273,7 @@ public final class ScoringPipeline {
   }
 
   private Plan selectPlan(long nowNanos) {
-    // Only the sinks have the hashed weights.
-    if (jobs.getLearner(jobs.getLatestEpoch()).hasHashedColumns()) {
+    if (jobs.getLearner(jobs.getLatestEpoch()).trainsOnSinks()) {
       return Plan.LOOKAHEAD;
     }
     return planSelector.selectPlan(
@@ -323,6 +334,7 @@ public final class ScoringPipeline {
     ResultShipment.Builder shipment = ResultShipment.newBuilder();
     for (BatchTask task : window.removeTasksBefore(window.getFirstBatch() + finishedCount)) {
       checkpoints.recordFinishedTask(task);
+      task.notifyListener(listener);
       hedgeControl.recordFinishedBatch(task, nowNanos);
       ResultBatch results = task.findResults();
       if (results != null) {

@@ -3,8 +3,8 @@ package io.ecstream.server.scoring;
 import static io.ecstream.server.runtime.Timeouts.PIECE_TIMEOUT_NANOS;
 
 import com.google.common.collect.HashBiMap;
-import io.ecstream.server.metadata.BatchOrder;
-import io.ecstream.server.metadata.EarlyBindings;
+import io.ecstream.server.metadata.order.BatchOrder;
+import io.ecstream.server.metadata.order.EarlyBindings;
 import io.ecstream.server.wire.Manifest;
 import io.ecstream.server.wire.Manifests;
 import java.util.ArrayDeque;

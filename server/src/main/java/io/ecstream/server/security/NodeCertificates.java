@@ -2,7 +2,7 @@ package io.ecstream.server.security;
 
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.certificates.Identity;
-import io.ecstream.config.certificates.TlsFiles;
+import io.ecstream.config.certificates.IdentityFiles;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.handler.ssl.SslContext;
@@ -27,7 +27,7 @@ public final class NodeCertificates {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeCertificates.class);
   private static final long CHECK_PERIOD_SECONDS = 5;
 
-  private final TlsFiles files;
+  private final IdentityFiles files;
   private final List<Function<TlsMaterial, SslContext>> factories = new ArrayList<>();
 
   /** By the index of the factory. */
@@ -37,14 +37,14 @@ public final class NodeCertificates {
   private String loggedError = "";
 
   /** Throws {@link io.ecstream.config.ConfigException} if the files are not usable. */
-  public NodeCertificates(TlsFiles files) {
+  public NodeCertificates(IdentityFiles files) {
     this.files = files;
     material = TlsMaterial.read(files);
   }
 
   /** Returns null if the cluster runs without TLS. */
   public static @Nullable NodeCertificates readIfConfigured(ClusterConfig config, String nodeId) {
-    TlsFiles files = TlsFiles.findFiles(config, nodeId);
+    IdentityFiles files = IdentityFiles.findFiles(config, nodeId);
     return files == null ? null : new NodeCertificates(files);
   }
 

@@ -1,7 +1,7 @@
 package io.ecstream.server.security;
 
 import io.ecstream.config.certificates.Credential;
-import io.ecstream.config.certificates.TlsFiles;
+import io.ecstream.config.certificates.IdentityFiles;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -48,7 +48,7 @@ public final class TlsContexts {
     try {
       return builder.build();
     } catch (SSLException e) {
-      throw TlsFiles.createUnusableError(e);
+      throw IdentityFiles.createUnusableError(e);
     }
   }
 

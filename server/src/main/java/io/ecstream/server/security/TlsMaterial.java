@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.ecstream.config.ConfigException;
 import io.ecstream.config.certificates.Credential;
 import io.ecstream.config.certificates.Identity;
-import io.ecstream.config.certificates.TlsFiles;
+import io.ecstream.config.certificates.IdentityFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,7 +31,7 @@ public record TlsMaterial(
     List<ByteString> contents, Credential credential, List<X509Certificate> authorities) {
 
   /** Throws {@link ConfigException} unless the files are valid now, and the key matches. */
-  static TlsMaterial read(TlsFiles files) {
+  static TlsMaterial read(IdentityFiles files) {
     List<ByteString> contents = readContents(files);
     files.checkValidityPeriods();
     return new TlsMaterial(
@@ -40,7 +40,7 @@ public record TlsMaterial(
         Credential.readCertificates(files.authorityFile()));
   }
 
-  boolean matchesFiles(TlsFiles files) {
+  boolean matchesFiles(IdentityFiles files) {
     return contents.equals(readContents(files));
   }
 
@@ -98,7 +98,7 @@ public record TlsMaterial(
     }
   }
 
-  private static List<ByteString> readContents(TlsFiles files) {
+  private static List<ByteString> readContents(IdentityFiles files) {
     return Stream.of(files.certificateFile(), files.keyFile(), files.authorityFile())
         .map(TlsMaterial::readContent)
         .toList();

@@ -2,9 +2,9 @@ package io.ecstream.server.sink;
 
 import static io.ecstream.server.runtime.Timeouts.PROGRESS_REPORT_INTERVAL_NANOS;
 
-import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.MetadataState;
-import io.ecstream.server.metadata.UptimeClock;
+import io.ecstream.server.metadata.models.UptimeClock;
+import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.results.ResultStore;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;

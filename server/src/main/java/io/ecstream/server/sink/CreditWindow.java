@@ -8,7 +8,7 @@ import java.util.Queue;
 
 /**
  * The limit on committed events without results: what the cluster has recently scored in 80 ms, or
- * in up to 200 ms with more sources. Results leave in one order, so a quiet producer can pass a
+ * in up to 180 ms with more sources. Results leave in one order, so a quiet producer can pass a
  * flood only before the commit, and the flood must wait at its source (journal/fairness.md). Does
  * no I/O.
  *
@@ -27,11 +27,14 @@ import java.util.Queue;
  * </ul>
  */
 final class CreditWindow {
-  /** Eight of a source's runs, whose interval grows with the sources, up to five of them. */
+  /** Eight of a source's runs, whose interval grows with the sources. */
   private static final double MIN_TARGET_NANOS_PER_SOURCE = 40e6;
 
   private static final double SHORTEST_TARGET_NANOS = 2 * MIN_TARGET_NANOS_PER_SOURCE;
-  private static final int MAX_COUNTED_SOURCES = 5;
+
+  /** With 200 ms, a flood at 8 sources delays a quiet producer more (journal/flow-control.md). */
+  private static final double LONGEST_MIN_TARGET_NANOS = 180e6;
+
   private static final double MAX_TARGET_NANOS = 1e9;
 
   /** The stall itself, the latency of the work behind it, and the catching up. */
@@ -124,7 +127,11 @@ final class CreditWindow {
    * double the latency of scoring and so keep the window full (journal/scale.md).
    */
   void setSourceCount(int sourceCount) {
-    minTargetNanos = MIN_TARGET_NANOS_PER_SOURCE * Math.clamp(sourceCount, 2, MAX_COUNTED_SOURCES);
+    minTargetNanos =
+        Math.clamp(
+            MIN_TARGET_NANOS_PER_SOURCE * sourceCount,
+            SHORTEST_TARGET_NANOS,
+            LONGEST_MIN_TARGET_NANOS);
   }
 
   /** Returns the offset up to which sources may fill the order. */
@@ -216,7 +223,9 @@ final class CreditWindow {
         eventsPerNano * StrictMath.exp(-elapsedNanos / rateTimeConstantNanos)
             + (double) scoredCount / rateTimeConstantNanos;
     double decay = StrictMath.exp(-elapsedNanos / (MEMORY_TARGETS * getTargetNanos()));
-    peakEventsPerNano = Math.max(eventsPerNano, peakEventsPerNano * decay);
+    // Until the missed commits are scored no rate is measured, which shows no loss of capacity.
+    boolean isRateKnown = !isOrderStale && scoredOffset >= missedEndOffset;
+    peakEventsPerNano = Math.max(eventsPerNano, peakEventsPerNano * (isRateKnown ? decay : 1));
     idleNanos =
         Math.min(
             idleNanos + (long) elapsedNanos,

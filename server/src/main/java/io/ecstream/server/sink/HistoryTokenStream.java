@@ -1,7 +1,7 @@
 package io.ecstream.server.sink;
 
 import io.ecstream.protocol.v1.SubscribeResponse;
-import io.ecstream.server.metadata.MetadataReplica;
+import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.runtime.ResponseStream;
 import io.grpc.Status;
 import java.util.OptionalLong;

@@ -2,7 +2,7 @@ package io.ecstream.server.sink;
 
 import static io.ecstream.server.runtime.Timeouts.SCORING_OUTAGE_TIMEOUT_NANOS;
 
-import io.ecstream.server.metadata.MetadataReplica;
+import io.ecstream.server.metadata.replica.MetadataReplica;
 import org.jspecify.annotations.Nullable;
 
 /**

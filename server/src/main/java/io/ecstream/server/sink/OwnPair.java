@@ -2,7 +2,7 @@ package io.ecstream.server.sink;
 
 import io.ecstream.server.holder.NodeServices;
 import io.ecstream.server.metadata.MetadataState;
-import io.ecstream.server.metadata.SinkPairTable;
+import io.ecstream.server.metadata.members.SinkPairTable;
 import io.ecstream.server.results.ResultKey;
 import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.scoring.PairView;

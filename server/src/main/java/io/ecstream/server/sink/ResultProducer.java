@@ -4,17 +4,19 @@ import static io.ecstream.server.runtime.Timeouts.BUSY_POLL_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.SINK_PROGRESS_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.SINK_STALL_TIMEOUT_NANOS;
 
+import com.google.common.base.Preconditions;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.server.holder.NodeServices;
-import io.ecstream.server.metadata.BatchOrder;
-import io.ecstream.server.metadata.MetadataReplica;
-import io.ecstream.server.metadata.SkipHistory;
+import io.ecstream.server.metadata.order.BatchOrder;
+import io.ecstream.server.metadata.order.SkipHistory;
+import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.results.ResultChecksums;
 import io.ecstream.server.results.ResultStore;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.PeerMonitor;
+import io.ecstream.server.scoring.BatchListener;
 import io.ecstream.server.scoring.ScoringPipeline;
 import io.ecstream.server.tables.PeerCheckpoints;
 import io.ecstream.server.tables.SinkTables;
@@ -48,6 +50,7 @@ final class ResultProducer {
   private final ResultStore store;
   private final OwnPair pair;
   private final SinkTables tables;
+  private final BatchListener listener;
   private final PeerMonitor peers;
   private final CreditWindow credit;
   private final OrderFreshness freshness;
@@ -82,7 +85,9 @@ final class ResultProducer {
       NodeServices services,
       ResultStore store,
       OwnPair pair,
-      SinkTables tables) {
+      SinkTables tables,
+      BatchListener listener) {
+    this.listener = listener;
     this.tables = tables;
     peerCheckpoints = new PeerCheckpoints(services.getReplica(), tables.loader());
     this.environment = environment;
@@ -175,6 +180,10 @@ final class ResultProducer {
       case RESULT_SHIPMENT -> handleShipment(message.getResultShipment(), nowNanos);
       default -> {}
     }
+  }
+
+  boolean hasReadyInput() {
+    return pipeline.hasReadyInput();
   }
 
   /** This sink's own scoring advances the checkpoint at most to {@code stopBatch}. */
@@ -285,10 +294,22 @@ final class ResultProducer {
         pair,
         store::isOffsetMissing,
         tables.loader(),
+        listener,
         checkpoint);
   }
 
   private void storeResults(ResultShipment shipment, long nowNanos) {
+    long endOffset = shipment.getCheckpoint().getNextOffset();
+    Preconditions.checkState(
+        endOffset >= checkpoint.getNextOffset(),
+        "scoring has moved the checkpoint back from offset %s to %s",
+        checkpoint.getNextOffset(),
+        endOffset);
+    Preconditions.checkState(
+        shipment.getBatchesCount() == 0
+            || ResultStore.getEndOffset(shipment.getBatchesList().getLast()) <= endOffset,
+        "scoring has finished results beyond its checkpoint at offset %s",
+        endOffset);
     shipment.getBatchesList().forEach(batch -> store.addResults(batch, nowNanos));
     checkpoint = shipment.getCheckpoint();
     ownProgressNanos = nowNanos;

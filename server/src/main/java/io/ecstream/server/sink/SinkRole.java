@@ -12,12 +12,13 @@ import io.ecstream.server.admin.MemberRequests;
 import io.ecstream.server.admin.SkipRequests;
 import io.ecstream.server.admin.UpgradeRequests;
 import io.ecstream.server.backup.BackupRequests;
+import io.ecstream.server.challengers.ChallengerTrainer;
 import io.ecstream.server.holder.InputLoss;
 import io.ecstream.server.holder.NodeServices;
 import io.ecstream.server.membership.ClusterView;
-import io.ecstream.server.metadata.HistoryFilter;
 import io.ecstream.server.metadata.JobCatalog;
 import io.ecstream.server.metadata.MetadataState;
+import io.ecstream.server.metadata.replica.HistoryFilter;
 import io.ecstream.server.results.ResultChecksums;
 import io.ecstream.server.results.ResultServer;
 import io.ecstream.server.results.ResultStore;
@@ -50,6 +51,7 @@ public final class SinkRole implements Role {
   private final ResultStore store;
   private final ResultServer resultServer;
   private final SinkTables tables;
+  private final ChallengerTrainer challengers;
   private final ResultProducer producer;
   private final CheckpointReporter reporter;
   private final SinkRequests requests;
@@ -60,6 +62,9 @@ public final class SinkRole implements Role {
   private final SkipRequests skipRequests;
   private final UpgradeRequests upgradeRequests;
   private final BackupRequests backupRequests;
+
+  /** Whether a message since the last poll needs one, whatever its content. */
+  private boolean hasUrgentMessage;
 
   public SinkRole(Environment nodeEnvironment, ClusterConfig config, NodeStorage storage) {
     services = new NodeServices(nodeEnvironment, config, storage);
@@ -79,13 +84,15 @@ public final class SinkRole implements Role {
             RESULT_WRITE_DELAY_NANOS);
     resultServer = new ResultServer(environment, services, store, config);
     tables = SinkTables.create(environment, services.getReplica(), services.getTableHolder());
-    producer = new ResultProducer(environment, config, services, store, pair, tables);
+    challengers = new ChallengerTrainer(environment, services.getReplica());
+    producer = new ResultProducer(environment, config, services, store, pair, tables, challengers);
     reporter = new CheckpointReporter(environment, services.getReplica(), tables.checkpoints());
     requests = new SinkRequests(environment, services.getReplica());
     subscriberRequests = new SubscriberRequests(services.getReplica(), resultServer);
     historyRequests = new HistoryRequests(environment, services.getReplica(), tables);
     changeRequests =
-        new ChangeRequests(environment, services.getReplica(), historyRequests, tables);
+        new ChangeRequests(
+            environment, services.getReplica(), historyRequests, tables, challengers);
     memberRequests =
         new MemberRequests(
             environment, services.getReplica(), services.getView(), services.getLossDetector());
@@ -133,6 +140,10 @@ public final class SinkRole implements Role {
     return backupRequests;
   }
 
+  public ChallengerTrainer getChallengers() {
+    return challengers;
+  }
+
   public MetadataState getMetadata() {
     return services.getReplica().getState();
   }
@@ -170,10 +181,13 @@ public final class SinkRole implements Role {
   }
 
   private void handleAcceptedMessage(String senderId, NodeMessage message) {
+    hasUrgentMessage |= !message.hasPieceReplies() && !message.hasTrainedModels();
     services.handleMessage(senderId, message);
     producer.followSkips(getMetadata().getSkips().getHistory());
     if (message.hasSurveyAnswer()) {
       skipRequests.handleAnswer(senderId, message.getSurveyAnswer());
+    } else if (message.hasChallengerReport()) {
+      challengers.handleReport(message.getChallengerReport());
     }
     // Until the session is open, the stored results are not known to belong to this history.
     if (!services.getReplica().isSessionOpen()
@@ -188,6 +202,7 @@ public final class SinkRole implements Role {
 
   @Override
   public long poll() {
+    hasUrgentMessage = false;
     long nowNanos = environment.getNanoTime();
     MetadataState state = services.getReplica().getState();
     pair.refreshState();
@@ -199,6 +214,7 @@ public final class SinkRole implements Role {
       tables.checkpoints().poll(checkpoint, nowNanos);
       resultServer.pollFeeds(
           pair.getNumber(), canProduceResults(), checkpoint.getNextOffset(), nowNanos);
+      challengers.poll(checkpoint, nowNanos);
       historyRequests.poll(checkpoint);
       backupRequests.poll(checkpoint, nowNanos);
       findInputLoss().map(InputLoss::toStatus).ifPresent(this::failWaitingCalls);
@@ -218,6 +234,11 @@ public final class SinkRole implements Role {
     return producer.getCheckpoint().getNextBatch() < state.getOrder().getNextBatch()
         ? BUSY_POLL_INTERVAL_NANOS
         : IDLE_POLL_INTERVAL_NANOS;
+  }
+
+  @Override
+  public boolean needsPoll() {
+    return hasUrgentMessage || producer.hasReadyInput();
   }
 
   @Override

@@ -1,6 +1,6 @@
 package io.ecstream.server.source;
 
-import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.metadata.order.BatchOrder;
 import java.util.Optional;
 
 /**

@@ -1,7 +1,7 @@
 package io.ecstream.server.source;
 
 import io.ecstream.server.metadata.MetadataState;
-import io.ecstream.server.metadata.ProducerCharges;
+import io.ecstream.server.metadata.producers.ProducerCharges;
 import io.ecstream.server.runtime.Interval;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package io.ecstream.server.source;
 
 import io.ecstream.server.metadata.MetadataState;
-import io.ecstream.server.metadata.Outcome;
+import io.ecstream.server.metadata.command.Outcome;
 import io.ecstream.server.wire.CommitRecord;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,6 +20,7 @@ final class CompetingSources {
   private final Map<String, Load> loadsBySource = new TreeMap<>();
   private long decayNanos;
   private double creditFraction = 1;
+  private double meanEventsPerNano;
 
   CompetingSources(String ownId, long nowNanos) {
     this.ownId = ownId;
@@ -38,6 +39,11 @@ final class CompetingSources {
    */
   double getCreditFraction() {
     return creditFraction;
+  }
+
+  /** Returns the mean rate of a source, weighted by events, as of the latest commit. */
+  double getMeanEventsPerNano() {
+    return meanEventsPerNano;
   }
 
   void recordProposal(MetadataState.AppliedProposal proposal, long nowNanos) {
@@ -73,6 +79,7 @@ final class CompetingSources {
       squareSum += load.eventCount * load.eventCount;
       weightedCallSum += load.eventCount * Math.max(1, load.waitingCallCount);
     }
+    meanEventsPerNano = squareSum / sum / TIME_CONSTANT_NANOS;
     Load own = loadsBySource.getOrDefault(ownId, new Load());
     double callFactor =
         own.waitingCallCount == 0 ? 1 / sum : own.waitingCallCount / weightedCallSum;

@@ -6,10 +6,9 @@ import static io.ecstream.server.runtime.Timeouts.SCORING_OUTAGE_TIMEOUT_NANOS;
  * The events that a source may add to the order, from the credit of the faster sink.
  *
  * <p>All sources share that credit, and none sees the others' uncommitted events. So each takes its
- * part of the unused credit ({@link CompetingSources}), gradually. A source's copies compete with
- * its pieces for its link, so unsynced events count against that part, but only beyond their recent
- * mean: slow disks and slow commits must not lower the rate
- * (journal/bugs/latency/overload-with-many-sources.md).
+ * part of the unused credit ({@link CompetingSources}), gradually. The events that queue on its
+ * link ({@link SyncQueue}) count against that part, as those in the order do. Slow disks and slow
+ * commits do not lower the rate (journal/flow-control.md).
  */
 final class CreditBalance {
   /** The refill period per source, which is three of a source's run intervals. */
@@ -21,30 +20,28 @@ final class CreditBalance {
    */
   private static final double LOOKAHEAD_NANOS = 20e6;
 
-  private static final double MEAN_TIME_CONSTANT_NANOS = 250e6;
+  /** A flood has ended once no request has been throttled for this long. */
+  private static final long FLOOD_TIMEOUT_NANOS = 200_000_000;
+
   private static final int MAX_OVERDRAFT_BATCHES = 8;
 
   private final double maxOverdraftCount;
   private final CompetingSources sources;
+  private final SyncQueue syncs;
   private double refillPeriodNanos;
   private long creditEndOffset = Long.MAX_VALUE;
   private long creditNanos;
   private long refillNanos;
-  private long meanNanos;
+  private long throttledNanos;
   private double eventCount;
-  private long unsyncedCount;
-  private double meanUnsyncedCount;
-  private double syncedPerNano;
-
-  /** The events that this source may take per refill period. */
-  private double shareCount;
 
   CreditBalance(int batchEventLimit, CompetingSources sources, long nowNanos) {
     maxOverdraftCount = (double) MAX_OVERDRAFT_BATCHES * batchEventLimit;
     this.sources = sources;
     creditNanos = nowNanos;
     refillNanos = nowNanos;
-    meanNanos = nowNanos;
+    throttledNanos = nowNanos - FLOOD_TIMEOUT_NANOS;
+    syncs = new SyncQueue(nowNanos);
   }
 
   /** The run interval is proportional to {@code pacedSourceCount}. */
@@ -59,6 +56,11 @@ final class CreditBalance {
     return (long) refillPeriodNanos;
   }
 
+  /** See {@link SyncQueue#setBaseLatency}. */
+  void setBaseLatency(long latencyNanos) {
+    syncs.setBaseLatency(latencyNanos);
+  }
+
   void recordCredit(long endOffset, long nowNanos) {
     creditEndOffset = endOffset;
     creditNanos = nowNanos;
@@ -66,10 +68,7 @@ final class CreditBalance {
 
   /** Call at every poll. */
   void updateMeans(long nowNanos) {
-    double decay = StrictMath.exp((double) (meanNanos - nowNanos) / MEAN_TIME_CONSTANT_NANOS);
-    meanNanos = nowNanos;
-    meanUnsyncedCount = decay * meanUnsyncedCount + (1 - decay) * (double) unsyncedCount;
-    syncedPerNano *= decay;
+    syncs.updateMeans(nowNanos);
   }
 
   /** {@code endOffset} is the offset after the last committed event. */
@@ -78,12 +77,16 @@ final class CreditBalance {
       creditEndOffset = Long.MAX_VALUE;
     }
     double unusedCount = (double) (creditEndOffset - endOffset);
-    shareCount =
-        Math.max(0, unusedCount * sources.getCreditFraction() + syncedPerNano * LOOKAHEAD_NANOS);
+    double shareCount =
+        Math.max(
+            0,
+            unusedCount * sources.getCreditFraction() + syncs.getEventsPerNano() * LOOKAHEAD_NANOS);
+    double queuedCount = syncs.countExcessEvents();
+    double refillCount = Math.max(0, shareCount - Math.max(0, queuedCount));
     eventCount =
         Math.min(
-            computeMaxBalance(),
-            eventCount + shareCount * (double) (nowNanos - refillNanos) / refillPeriodNanos);
+            Math.max(0, shareCount - queuedCount),
+            eventCount + refillCount * (double) (nowNanos - refillNanos) / refillPeriodNanos);
     refillNanos = nowNanos;
   }
 
@@ -96,27 +99,30 @@ final class CreditBalance {
       return false;
     }
     eventCount -= count;
-    unsyncedCount += count;
+    syncs.addEvents(count, sources.getMeanEventsPerNano());
     return true;
   }
 
   /** Call for the taken events of a run once it has two copies, or has failed to get them. */
   void recordSync(int count) {
-    unsyncedCount -= count;
-    syncedPerNano += count / MEAN_TIME_CONSTANT_NANOS;
+    syncs.removeEvents(count);
   }
 
   /**
-   * Returns whether slow syncs use up the balance although the credit would allow a higher rate.
-   * This source is then slow, not scoring, and its producers should try another.
+   * Call when {@link #tryTakeEvents} has returned false. Returns whether to tell the producers that
+   * they are throttled, so that they do not hedge.
+   *
+   * <p>That is wrong if overdue syncs have used up the balance, because the link has then become
+   * slow. But a flood's copies also become overdue, behind the pieces of its later runs, and each
+   * hedge would cost a second dispatch. So throttling that has begun with the syncs on time
+   * continues until their mean wait is excessive.
    */
-  boolean isLimitedBySyncs() {
-    return computeMaxBalance() == 0
-        && meanUnsyncedCount > syncedPerNano * LOOKAHEAD_NANOS
-        && shareCount > syncedPerNano * refillPeriodNanos;
-  }
-
-  private double computeMaxBalance() {
-    return Math.max(0, shareCount + meanUnsyncedCount - (double) unsyncedCount);
+  boolean tryReportThrottling(long nowNanos) {
+    boolean isFlooded = nowNanos - throttledNanos < FLOOD_TIMEOUT_NANOS;
+    if (syncs.isMeanWaitExcessive() || (!isFlooded && syncs.isOverdue())) {
+      return false;
+    }
+    throttledNanos = nowNanos;
+    return true;
   }
 }

@@ -21,7 +21,7 @@ final class FairQueue {
   /** An expiry visits every call, so each group of this many delays the next by 1 ms. */
   private static final int CALLS_PER_EXPIRY_MILLI = 128;
 
-  private record Entry(long index, PendingRequest request) {}
+  private record Entry(long index, AdmittedRequest request) {}
 
   private static final class Flow {
     final Queue<Entry> entries = new ArrayDeque<>();
@@ -51,7 +51,7 @@ final class FairQueue {
     expiryNanos = nowNanos;
   }
 
-  void addRequest(PendingRequest request) {
+  void addRequest(AdmittedRequest request) {
     Flow flow = flowsByCall.computeIfAbsent(request.call(), _ -> new Flow());
     flow.entries.add(new Entry(nextIndex++, request));
     if (flow.entries.size() == 1) {
@@ -70,7 +70,7 @@ final class FairQueue {
     return servedBytes == 0 ? 0 : Math.clamp(shareCount, waitingFlows.size(), flowsByCall.size());
   }
 
-  @Nullable PendingRequest findFirst() {
+  @Nullable AdmittedRequest findFirst() {
     return waitingFlows.isEmpty() ? null : waitingFlows.element().entries.element().request();
   }
 

@@ -4,7 +4,9 @@ import static io.ecstream.server.runtime.Timeouts.CLIENT_HEARTBEAT_INTERVAL_NANO
 
 import io.ecstream.protocol.HedgePolicy;
 import io.ecstream.protocol.v1.ProduceResponse;
+import io.ecstream.server.holder.NodeServices;
 import io.ecstream.server.membership.ClusterView;
+import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
 import java.util.ArrayList;
@@ -35,7 +37,9 @@ final class HeartbeatSender {
   private static final long PROGRESS_TIMEOUT_NANOS = 2 * LATE_COMMIT_NANOS;
 
   private final ClusterView view;
+  private final MetadataReplica replica;
   private final RunBuilder runs;
+  private final RecordReplicator replicator;
   private final SourceWeights weights;
   private final List<ProduceCall> calls = new ArrayList<>();
   private final Interval interval = Interval.ofNanos(CLIENT_HEARTBEAT_INTERVAL_NANOS);
@@ -45,8 +49,14 @@ final class HeartbeatSender {
   private int updateIndex;
 
   HeartbeatSender(
-      Environment environment, ClusterView view, RunBuilder runs, SourceWeights weights) {
-    this.view = view;
+      Environment environment,
+      NodeServices services,
+      RunBuilder runs,
+      RecordReplicator replicator,
+      SourceWeights weights) {
+    view = services.getView();
+    replica = services.getReplica();
+    this.replicator = replicator;
     lateCommitNanos = environment.getNanoTime() - PROGRESS_TIMEOUT_NANOS;
     this.runs = runs;
     this.weights = weights;
@@ -85,10 +95,12 @@ final class HeartbeatSender {
         addedNanos > 0
             && weights.keepsMostProducers()
             && nowNanos - lateCommitNanos < PROGRESS_TIMEOUT_NANOS;
+    // No other source would commit sooner, and the duplicates would delay the recovery.
+    boolean awaitsControllers = replica.isLogStalled() && !replicator.hasLateRecord(nowNanos);
     ProduceResponse heartbeat =
         ProduceResponse.newBuilder()
             .setIsHealthy(canCommit.getAsBoolean())
-            .setIsThrottled(runs.takeThrottledFlag() || isDelayShared)
+            .setIsThrottled(runs.takeThrottledFlag() || isDelayShared || awaitsControllers)
             .addAllSourceWeights(weights.listReducedWeights())
             .setCreditBytes(credit.updateCredit(activeCalls))
             .setAddedIntervalMillis((int) TimeUnit.NANOSECONDS.toMillis(addedNanos))

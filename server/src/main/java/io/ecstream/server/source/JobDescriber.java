@@ -3,7 +3,7 @@ package io.ecstream.server.source;
 import io.ecstream.protocol.v1.GetJobRequest;
 import io.ecstream.protocol.v1.JobDescription;
 import io.ecstream.server.metadata.JobCatalog;
-import io.ecstream.server.metadata.MetadataReplica;
+import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.runtime.Responder;
 import io.grpc.Status;
 

@@ -1,7 +1,7 @@
 package io.ecstream.server.source;
 
 import com.google.protobuf.UnsafeByteOperations;
-import io.ecstream.server.metadata.MetadataReplica;
+import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.wire.Command;
 import io.ecstream.server.wire.CommitRecord;

@@ -1,6 +1,6 @@
 package io.ecstream.server.source;
 
-import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.metadata.command.LimitSets;
 
 /**
  * Lengthens the runs while scoring has stopped. Each retained run takes one of the order's limited
@@ -18,6 +18,6 @@ final class OutagePacing {
 
   /** Returns the least time between two runs of one source, unless the second is full. */
   static long computeMinIntervalNanos(int retainedSpanCount, int sourceCount) {
-    return MAX_SPACING_NANOS * sourceCount * retainedSpanCount / BatchOrder.MAX_RETAINED_SPANS;
+    return MAX_SPACING_NANOS * sourceCount * retainedSpanCount / LimitSets.MAX_RETAINED_SPANS;
   }
 }

@@ -9,4 +9,4 @@ import java.util.List;
  * @param requests in the order of their rows
  * @param segments the same rows; one segment may hold several requests
  */
-record PackedRun(List<PendingRequest> requests, List<Segment> segments) {}
+record PackedRun(List<AdmittedRequest> requests, List<Segment> segments) {}

@@ -4,7 +4,7 @@ import static io.ecstream.server.runtime.Timeouts.CLIENT_HEARTBEAT_INTERVAL_NANO
 
 import io.ecstream.protocol.v1.ActiveNodes;
 import io.ecstream.protocol.v1.ProduceResponse;
-import io.ecstream.server.metadata.ProducerTable;
+import io.ecstream.server.metadata.producers.ProducerTable;
 import io.ecstream.server.runtime.ResponseStream;
 import io.ecstream.server.wire.ProducerRange;
 import io.grpc.Status;

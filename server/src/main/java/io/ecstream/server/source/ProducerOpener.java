@@ -2,8 +2,8 @@ package io.ecstream.server.source;
 
 import io.ecstream.protocol.v1.OpenProducerRequest;
 import io.ecstream.protocol.v1.OpenProducerResponse;
-import io.ecstream.server.metadata.MetadataReplica;
-import io.ecstream.server.metadata.Outcome;
+import io.ecstream.server.metadata.command.Outcome;
+import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.runtime.Responder;
 import io.ecstream.server.wire.Command;
 

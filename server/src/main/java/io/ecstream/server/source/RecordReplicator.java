@@ -123,6 +123,12 @@ final class RecordReplicator {
             > REPLICATION_STALL_TIMEOUT_NANOS;
   }
 
+  /** Returns whether a record has waited for its copies for longer than a hedge's margin. */
+  boolean hasLateRecord(long nowNanos) {
+    return !pendingRecords.isEmpty()
+        && nowNanos - pendingRecords.firstEntry().getValue().startNanos > HedgePolicy.MARGIN_NANOS;
+  }
+
   /** Returns whether two nodes that may hold a record together are reachable. */
   boolean hasReachableHolders(long nowNanos) {
     return candidates.hasReachablePartners(nowNanos);
@@ -160,6 +166,8 @@ final class RecordReplicator {
       syncTimers.get(node).record(nowNanos - sendNanos, TimeUnit.NANOSECONDS);
       if (node == LOCAL_INDEX) {
         meter.recordLocalSync(nowNanos - sendNanos, nowNanos);
+      } else {
+        meter.recordCopy(node, nowNanos - sendNanos, nowNanos);
       }
     }
     PendingRecord pending = pendingRecords.get(id);

@@ -16,8 +16,8 @@ import io.ecstream.protocol.v1.OpenProducerRequest;
 import io.ecstream.protocol.v1.PackedEvents;
 import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.protocol.v1.ProduceResponse;
-import io.ecstream.server.metadata.BacklogCharge;
 import io.ecstream.server.metadata.JobCatalog;
+import io.ecstream.server.metadata.command.BacklogCharge;
 import io.ecstream.server.payload.BoundedValues;
 import io.ecstream.server.payload.PayloadFormat.Segment;
 import io.ecstream.server.payload.RequestEvents;
@@ -56,7 +56,7 @@ public final class RequestPreparer {
    *
    * @throws IllegalArgumentException if a field other than the events is invalid
    */
-  public PreparedRequest prepareRequest(ProduceRequest request) {
+  public ValidatedRequest prepareRequest(ProduceRequest request) {
     Names.validateName("producer_id", request.getProducerId());
     if (request.getEpoch() < 1) {
       throw new IllegalArgumentException(
@@ -119,10 +119,10 @@ public final class RequestPreparer {
         .setCursor(UnsafeByteOperations.unsafeWrap(request.getCursor().toByteArray()));
   }
 
-  private static PreparedRequest createRejection(
+  private static ValidatedRequest createRejection(
       ProduceRequest request, ProduceResponse.Status status, String message) {
 
-    return new PreparedRequest(
+    return new ValidatedRequest(
         createRange(request).setEventCount(Math.max(1, Columns.countEvents(request))).build(),
         new Segment(PackedEvents.getDefaultInstance(), 0),
         ProduceResponse.newBuilder()
@@ -132,8 +132,8 @@ public final class RequestPreparer {
             .build());
   }
 
-  private static PreparedRequest createPreparedRequest(ValidEvents valid) {
-    return new PreparedRequest(valid.range().build(), valid.events(), null);
+  private static ValidatedRequest createPreparedRequest(ValidEvents valid) {
+    return new ValidatedRequest(valid.range().build(), valid.events(), null);
   }
 
   private static ValidEvents validateEvents(ProduceRequest request, EventValidator validator) {

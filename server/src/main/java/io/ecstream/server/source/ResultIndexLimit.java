@@ -1,9 +1,9 @@
 package io.ecstream.server.source;
 
 import io.ecstream.protocol.v1.Member;
-import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.MetadataState;
-import io.ecstream.server.metadata.SinkPairTable;
+import io.ecstream.server.metadata.members.SinkPairTable;
+import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.results.ResultStore;
 import io.ecstream.server.runtime.Interval;
 import io.micrometer.core.instrument.Gauge;

@@ -27,7 +27,7 @@ final class RunBuilder {
   private final RunSizer sizer;
   private final RunPacer pacer;
   private final CreditBalance credit;
-  private final Predicate<PendingRequest> tryDiscard;
+  private final Predicate<AdmittedRequest> tryDiscard;
 
   private long closeNanos;
   private long arrivedBytes;
@@ -42,7 +42,7 @@ final class RunBuilder {
 
   /** {@code tryDiscard} disposes of a request that needs no commit any more. */
   RunBuilder(
-      int sourceCount, CreditBalance credit, Predicate<PendingRequest> tryDiscard, long nowNanos) {
+      int sourceCount, CreditBalance credit, Predicate<AdmittedRequest> tryDiscard, long nowNanos) {
     queue = new FairQueue(nowNanos);
     sizer = new RunSizer(nowNanos);
     pacer = new RunPacer(nowNanos);
@@ -63,7 +63,7 @@ final class RunBuilder {
     sizer.setMinInterval(intervalNanos);
   }
 
-  void addRequest(PendingRequest request) {
+  void addRequest(AdmittedRequest request) {
     queue.addRequest(request);
     arrivedBytes += request.prepared().getPayloadBytes();
   }
@@ -73,7 +73,7 @@ final class RunBuilder {
    * and before that one run whenever the bytes of a full one have arrived. Queued bytes would not
    * do, because a throttled queue is always long.
    */
-  List<List<PendingRequest>> takeRuns(long endOffset, boolean isUpdateChainBehind, long nowNanos) {
+  List<List<AdmittedRequest>> takeRuns(long endOffset, boolean isUpdateChainBehind, long nowNanos) {
     credit.updateMeans(nowNanos);
     sizer.updateSize(nowNanos);
     pacer.updateRate(endOffset, nowNanos);
@@ -95,9 +95,9 @@ final class RunBuilder {
     }
     isAwaitingCredit = false;
     credit.refillBalance(endOffset, nowNanos);
-    List<List<PendingRequest>> runs = new ArrayList<>();
+    List<List<AdmittedRequest>> runs = new ArrayList<>();
     while (hasIntervalElapsed || arrivedBytes >= sizer.getFullRunBytes()) {
-      List<PendingRequest> run = takeRun();
+      List<AdmittedRequest> run = takeRun();
       if (run.isEmpty()) {
         break;
       }
@@ -125,15 +125,15 @@ final class RunBuilder {
   }
 
   private boolean isFirstRequestSparse() {
-    PendingRequest request = queue.findFirst();
+    AdmittedRequest request = queue.findFirst();
     return request != null && (request.isSparse() || queue.isFirstBelowShare());
   }
 
-  private List<PendingRequest> takeRun() {
-    List<PendingRequest> run = new ArrayList<>();
+  private List<AdmittedRequest> takeRun() {
+    List<AdmittedRequest> run = new ArrayList<>();
     long runBytes = 0;
     int rangeBytes = 0;
-    for (PendingRequest request = queue.findFirst();
+    for (AdmittedRequest request = queue.findFirst();
         request != null
             && runBytes < sizer.getFullRunBytes()
             && rangeBytes < MAX_RANGE_BYTES
@@ -142,7 +142,7 @@ final class RunBuilder {
       int payloadBytes = request.prepared().getPayloadBytes();
       if (!tryDiscard.test(request)) {
         if (!credit.tryTakeEvents(request.getRange().getEventCount(), isFirstRequestSparse())) {
-          isAwaitingCredit = !credit.isLimitedBySyncs();
+          isAwaitingCredit = credit.tryReportThrottling(pollNanos);
           wasThrottled |= isAwaitingCredit;
           break;
         }
@@ -158,15 +158,10 @@ final class RunBuilder {
   }
 
   /** Call for each request of a run when its outcome is known. */
-  void finishRequest(PendingRequest request) {
+  void finishRequest(AdmittedRequest request) {
     int payloadBytes = request.prepared().getPayloadBytes();
     uncommittedBytes -= payloadBytes;
     sizer.recordFinishedRequest(payloadBytes, request.getRange().getEventCount());
-  }
-
-  /** Returns whether the last run has left requests waiting for scoring credit. */
-  boolean isAwaitingCredit() {
-    return isAwaitingCredit;
   }
 
   int countWaitingCalls() {

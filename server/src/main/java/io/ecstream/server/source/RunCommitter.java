@@ -1,14 +1,15 @@
 package io.ecstream.server.source;
 
+import com.google.common.base.Preconditions;
 import com.google.common.collect.Lists;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.server.dispatch.EarlyRun;
 import io.ecstream.server.dispatch.UncommittedRun;
 import io.ecstream.server.holder.NodeServices;
-import io.ecstream.server.metadata.MetadataReplica;
-import io.ecstream.server.metadata.Outcome;
-import io.ecstream.server.metadata.ProducerTable;
+import io.ecstream.server.metadata.command.Outcome;
+import io.ecstream.server.metadata.producers.ProducerTable;
+import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.payload.PayloadFormat;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.StageTimers;
@@ -45,7 +46,7 @@ final class RunCommitter {
   private static final int MAX_TIMED_REQUESTS = 64;
 
   private static final class UnproposedRun {
-    final List<PendingRequest> requests;
+    final List<AdmittedRequest> requests;
     final Consumer<RunOutcome> completion;
     final long startNanos;
     Optional<EarlyRun> earlyRun = Optional.empty();
@@ -54,7 +55,8 @@ final class RunCommitter {
     /** Null until the syncs have ended. */
     RecordReference.@Nullable Builder record;
 
-    UnproposedRun(List<PendingRequest> requests, Consumer<RunOutcome> completion, long startNanos) {
+    UnproposedRun(
+        List<AdmittedRequest> requests, Consumer<RunOutcome> completion, long startNanos) {
       this.requests = requests;
       this.completion = completion;
       this.startNanos = startNanos;
@@ -71,6 +73,7 @@ final class RunCommitter {
   private final StageTimers stages;
   private final int maxBatchEvents;
   private final Queue<UnproposedRun> unproposedRuns = new ArrayDeque<>();
+  private long lastProposedIndex = -1;
 
   /** {@code syncListener} gets the event count of each run whose syncs have ended. */
   RunCommitter(
@@ -92,17 +95,12 @@ final class RunCommitter {
     maxBatchEvents = config.job().getBatchEventLimit();
   }
 
-  /**
-   * While {@code isThrottled}, the run is dispatched only after its commit. A flood's pieces would
-   * otherwise queue before the commit, where the credit does not limit them, and delay the
-   * acknowledgements until producers hedge (journal/bugs/latency/early-dispatch-under-overload.md).
-   */
-  void commitRun(PackedRun packed, boolean isThrottled, Consumer<RunOutcome> completion) {
-    List<PendingRequest> requests = packed.requests();
+  void commitRun(PackedRun packed, Consumer<RunOutcome> completion) {
+    List<AdmittedRequest> requests = packed.requests();
     long startNanos = environment.getNanoTime();
     int sampleCount = Math.min(requests.size(), MAX_TIMED_REQUESTS);
     for (int sample = 0; sample < sampleCount; sample++) {
-      PendingRequest request = requests.get(sample * requests.size() / sampleCount);
+      AdmittedRequest request = requests.get(sample * requests.size() / sampleCount);
       stages.recordTime(Stage.QUEUE, startNanos - request.arrivalNanos());
     }
     UnproposedRun run = new UnproposedRun(requests, completion, startNanos);
@@ -115,7 +113,7 @@ final class RunCommitter {
               proposeReadyRuns();
             });
     // Another first holder would not know of the early dispatch, and would repeat it.
-    if (!isThrottled && pending.wasSentTo(CopyCandidates.LOCAL_INDEX)) {
+    if (pending.wasSentTo(CopyCandidates.LOCAL_INDEX)) {
       dispatchEarly(run, pending);
     }
   }
@@ -125,7 +123,7 @@ final class RunCommitter {
         new UncommittedRun(
             pending.createReference().setRowCount(countRows(run.requests)).build(),
             pending.record.getPayload(),
-            Lists.transform(run.requests, PendingRequest::getRange),
+            Lists.transform(run.requests, AdmittedRequest::getRange),
             maxBatchEvents);
     run.earlyRun =
         services
@@ -138,7 +136,7 @@ final class RunCommitter {
                 });
   }
 
-  private static int countRows(List<PendingRequest> requests) {
+  private static int countRows(List<AdmittedRequest> requests) {
     return requests.stream().mapToInt(request -> request.getRange().getEventCount()).sum();
   }
 
@@ -160,7 +158,14 @@ final class RunCommitter {
   }
 
   private void proposeRun(UnproposedRun run, RecordReference.Builder record) {
-    List<PendingRequest> requests = run.requests;
+    // The commit makes every uncommitted record with a lower index obsolete.
+    Preconditions.checkState(
+        record.getId().getIndex() > lastProposedIndex,
+        "record %s is proposed after record %s",
+        record.getId().getIndex(),
+        lastProposedIndex);
+    lastProposedIndex = record.getId().getIndex();
+    List<AdmittedRequest> requests = run.requests;
     Consumer<RunOutcome> completion =
         outcome -> {
           run.earlyRun.ifPresent(earlyRun -> earlyRun.finishRun().run());

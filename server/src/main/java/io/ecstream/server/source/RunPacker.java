@@ -2,7 +2,7 @@ package io.ecstream.server.source;
 
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
-import io.ecstream.server.metadata.RunBoundaries;
+import io.ecstream.server.metadata.order.RunBoundaries;
 import io.ecstream.server.payload.PayloadFormat.Segment;
 import io.ecstream.server.payload.RequestEvents;
 import io.ecstream.server.runtime.Environment;
@@ -43,14 +43,14 @@ final class RunPacker {
     this.consumer = consumer;
   }
 
-  void packRun(List<PendingRequest> requests) {
+  void packRun(List<AdmittedRequest> requests) {
     long unpackedBytes = 0;
-    for (PendingRequest request : requests) {
+    for (AdmittedRequest request : requests) {
       if (request.prepared().events() instanceof RequestEvents.Unpacked events) {
         unpackedBytes += events.getByteCount();
       }
     }
-    List<PendingRequest> ordered = unpackedBytes == 0 ? requests : groupByCall(requests);
+    List<AdmittedRequest> ordered = unpackedBytes == 0 ? requests : groupByCall(requests);
     CompletableFuture<PackedRun> run = new CompletableFuture<>();
     runs.add(run);
     Consumer<List<Segment>> completion =
@@ -71,13 +71,13 @@ final class RunPacker {
    * Moves each call's requests to the position of its last one. Otherwise each full request would
    * cut the small ones around it into separate micro-batches. A call's only request is not delayed.
    */
-  private static List<PendingRequest> groupByCall(List<PendingRequest> requests) {
-    Map<ProduceCall, List<PendingRequest>> groups =
+  private static List<AdmittedRequest> groupByCall(List<AdmittedRequest> requests) {
+    Map<ProduceCall, List<AdmittedRequest>> groups =
         new LinkedHashMap<>(2 * requests.size(), 0.75f, /* accessOrder= */ true);
-    for (PendingRequest request : requests) {
+    for (AdmittedRequest request : requests) {
       groups.computeIfAbsent(request.call(), _ -> new ArrayList<>(1)).add(request);
     }
-    List<PendingRequest> ordered = new ArrayList<>(requests.size());
+    List<AdmittedRequest> ordered = new ArrayList<>(requests.size());
     groups.values().forEach(ordered::addAll);
     return ordered;
   }
@@ -85,9 +85,9 @@ final class RunPacker {
   /**
    * Ends a segment wherever the commit ends a micro-batch, provided that it accepts every range.
    */
-  private List<Segment> createSegments(List<PendingRequest> requests) {
+  private List<Segment> createSegments(List<AdmittedRequest> requests) {
     List<Segment> segments = new ArrayList<>();
-    for (List<PendingRequest> batch :
+    for (List<AdmittedRequest> batch :
         RunBoundaries.splitRequests(
             requests, request -> request.getRange().getEventCount(), maxBatchEvents)) {
       addSegments(batch, segments);
@@ -95,9 +95,9 @@ final class RunPacker {
     return segments;
   }
 
-  private static void addSegments(List<PendingRequest> batch, List<Segment> segments) {
+  private static void addSegments(List<AdmittedRequest> batch, List<Segment> segments) {
     List<RequestEvents.Unpacked> parts = new ArrayList<>();
-    for (PendingRequest request : batch) {
+    for (AdmittedRequest request : batch) {
       switch (request.prepared().events()) {
         case Segment segment -> {
           moveParts(parts, segments);

@@ -11,13 +11,13 @@ import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.server.holder.InputLoss;
 import io.ecstream.server.holder.NodeServices;
 import io.ecstream.server.membership.ClusterView;
-import io.ecstream.server.metadata.BacklogCharge;
-import io.ecstream.server.metadata.BatchOrder;
-import io.ecstream.server.metadata.HistoryFilter;
-import io.ecstream.server.metadata.MetadataReplica;
-import io.ecstream.server.metadata.Outcome;
-import io.ecstream.server.metadata.ProducerTable;
-import io.ecstream.server.results.ResultBackup;
+import io.ecstream.server.metadata.command.BacklogCharge;
+import io.ecstream.server.metadata.command.Outcome;
+import io.ecstream.server.metadata.order.BatchOrder;
+import io.ecstream.server.metadata.producers.ProducerTable;
+import io.ecstream.server.metadata.replica.HistoryFilter;
+import io.ecstream.server.metadata.replica.MetadataReplica;
+import io.ecstream.server.results.ResultCopier;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Responder;
 import io.ecstream.server.runtime.Role;
@@ -48,10 +48,11 @@ public final class SourceRole implements Role {
   private final RunPacker packer;
   private final RunCommitter committer;
   private final RecordReplicator replicator;
-  private final ResultBackup resultBackup;
+  private final ResultCopier resultCopier;
   private final HeartbeatSender heartbeats;
   private final ResultIndexLimit indexLimit;
   private final LatencyMeter latencyMeter;
+  private final SlowStart slowStart = new SlowStart();
   private final SourceWeights weights;
   private final LatencyProber prober;
   private long pollIntervalNanos;
@@ -73,13 +74,17 @@ public final class SourceRole implements Role {
         new BacklogLimiter(shares, maxBacklogBytes, environment.getMaxQueueBytes(), sourceCount);
     indexLimit = new ResultIndexLimit(replica, environment.getMeterRegistry());
     latencyMeter = new LatencyMeter(environment.getNanoTime());
-    weights = new SourceWeights(environment.getNodeId(), latencyMeter);
+    weights = new SourceWeights(environment.getNodeId(), latencyMeter, slowStart);
     weights.registerGauges(environment.getMeterRegistry());
     replica.addProposalListener(
-        proposal -> weights.recordProposal(proposal, environment.getNanoTime()));
+        proposal -> {
+          long nowNanos = environment.getNanoTime();
+          slowStart.recordStart(replica.getState().getOrder().getRetainedCount() > 0, nowNanos);
+          weights.recordProposal(proposal, nowNanos);
+        });
     replicator = new RecordReplicator(environment, config, services, latencyMeter, weights::isSlow);
     prober = new LatencyProber(environment, replica, replicator, latencyMeter, weights);
-    resultBackup = new ResultBackup(environment, config, services, storage);
+    resultCopier = new ResultCopier(environment, config, services, storage);
     preparer = new RequestPreparer(replica.getJobs());
     jobDescriber = new JobDescriber(replica);
     CompetingSources competitors =
@@ -100,7 +105,7 @@ public final class SourceRole implements Role {
             latencyMeter,
             () -> weights.createReport().setWaitingCallCount(runs.countWaitingCalls()).build(),
             credit::recordSync);
-    heartbeats = new HeartbeatSender(environment, services.getView(), runs, weights);
+    heartbeats = new HeartbeatSender(environment, services, runs, replicator, weights);
     services.getView().addListener(this::replaceConfig);
   }
 
@@ -134,7 +139,7 @@ public final class SourceRole implements Role {
   }
 
   /** Handles the next request of {@code call}. */
-  public void handleRequest(ProduceCall call, PreparedRequest request) {
+  public void handleRequest(ProduceCall call, ValidatedRequest request) {
     ProducerRange range = request.range();
     ProducerTable producers = replica.getState().getProducers();
     boolean followsRefusal = call.beginRequest(range, producers);
@@ -167,7 +172,7 @@ public final class SourceRole implements Role {
     call.addPendingBytes(request.getPayloadBytes());
     listener.handleAdmission(request.events());
     runs.addRequest(
-        new PendingRequest(
+        new AdmittedRequest(
             call,
             request,
             chargedBytes,
@@ -186,7 +191,7 @@ public final class SourceRole implements Role {
       credit.recordCredit(
           services.getSinkReports().getCreditEndOffset(), environment.getNanoTime());
     }
-    resultBackup.handleMessage(senderId, message);
+    resultCopier.handleMessage(senderId, message);
     if (message.hasStoreOutcome()) {
       replicator.handleStoreOutcome(senderId, message.getStoreOutcome());
     }
@@ -201,6 +206,7 @@ public final class SourceRole implements Role {
     replicator.poll(nowNanos);
     runs.setMinInterval(
         OutagePacing.computeMinIntervalNanos(order.getSpanCount(), limiter.sourceCount()));
+    credit.setBaseLatency(latencyMeter.getLatencyNanos());
     runs.takeRuns(
             order.getNextOffset(), services.getDispatchStages().isUpdateChainBehind(), nowNanos)
         .forEach(packer::packRun);
@@ -210,7 +216,7 @@ public final class SourceRole implements Role {
       prober.sendProbe();
     }
     heartbeats.poll(this::canCommit, nowNanos);
-    resultBackup.poll(nowNanos);
+    resultCopier.poll(nowNanos);
     services.poll(this::isHealthy, nowNanos);
     pollIntervalNanos =
         shares.getUncommittedBytes() > 0 ? BUSY_POLL_INTERVAL_NANOS : IDLE_POLL_INTERVAL_NANOS;
@@ -220,6 +226,11 @@ public final class SourceRole implements Role {
   @Override
   public boolean isHealthy() {
     return findFailure().isEmpty();
+  }
+
+  /** See {@link SlowStart}. Such a source accepts events all the same. */
+  public boolean isWarmingUp() {
+    return slowStart.isWarmingUp(environment.getNanoTime());
   }
 
   /** Returns the number of runs that wait for their two syncs. They are the latest runs. */
@@ -300,7 +311,7 @@ public final class SourceRole implements Role {
         new BacklogLimiter(shares, maxBacklogBytes, environment.getMaxQueueBytes(), sourceCount);
     runs.setSourceCount(sourceCount);
     replicator.replaceConfig(activeConfig);
-    resultBackup.replaceConfig(view.getActiveConfig(config.getNodeIds(NodeRole.SINK)));
+    resultCopier.replaceConfig(view.getActiveConfig(config.getNodeIds(NodeRole.SINK)));
   }
 
   private boolean canCommit() {
@@ -312,7 +323,7 @@ public final class SourceRole implements Role {
   }
 
   /** Disposes of a waiting request whose call has ended, or which another attempt has decided. */
-  private boolean tryDiscardRequest(PendingRequest request) {
+  private boolean tryDiscardRequest(AdmittedRequest request) {
     Optional<ProduceResponse> response =
         replica.getState().getProducers().findFinalResponse(request.getRange());
     if (response.isEmpty() && !request.call().isClosed()) {
@@ -324,14 +335,13 @@ public final class SourceRole implements Role {
   }
 
   private void startRun(PackedRun run) {
-    List<PendingRequest> requests = run.requests();
+    List<AdmittedRequest> requests = run.requests();
     long admissionNanos =
-        requests.stream().mapToLong(PendingRequest::arrivalNanos).min().orElseThrow();
+        requests.stream().mapToLong(AdmittedRequest::arrivalNanos).min().orElseThrow();
     listener.handleRecordStart(admissionNanos);
     prober.recordRunStart();
     committer.commitRun(
         run,
-        runs.isAwaitingCredit(),
         end -> {
           prober.recordRunEnd();
           if (end.isOrdered()) {
@@ -343,10 +353,10 @@ public final class SourceRole implements Role {
   }
 
   /** Returns the number of events that this run has ordered. */
-  private int answerRequests(List<PendingRequest> requests, Outcome outcome) {
+  private int answerRequests(List<AdmittedRequest> requests, Outcome outcome) {
     int committedCount = 0;
     for (int index = 0; index < requests.size(); index++) {
-      PendingRequest request = requests.get(index);
+      AdmittedRequest request = requests.get(index);
       runs.finishRequest(request);
       releaseRequest(request);
       if (!(outcome instanceof Outcome.RangeResponses(var responses, var acceptedIndexes))) {
@@ -365,7 +375,7 @@ public final class SourceRole implements Role {
     return committedCount;
   }
 
-  private void releaseRequest(PendingRequest request) {
+  private void releaseRequest(AdmittedRequest request) {
     shares.addUncommittedBytes(request.getRange().getProducerId(), -request.chargedBytes());
     request.call().addPendingBytes(-request.prepared().getPayloadBytes());
   }

@@ -51,7 +51,7 @@ public final class SourceWarmUp {
         ROW_COUNTS.stream().map(rowCount -> encodeRequest(job, rowCount)).toList();
     for (int round = 0; round < ROUND_COUNT; round++) {
       for (ByteString request : requests) {
-        PreparedRequest prepared =
+        ValidatedRequest prepared =
             preparer.prepareRequest(Protobufs.parseMessage(ProduceRequest.parser(), request));
         ByteString payload = PayloadFormat.writePayload(List.of(prepared.events().toSegment()));
         for (MicroBatch batch :

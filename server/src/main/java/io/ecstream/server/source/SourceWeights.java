@@ -9,11 +9,11 @@ import io.ecstream.server.wire.LoadReport;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The weight of each source: the percentage of the producers that prefer it which should use it.
@@ -46,31 +46,31 @@ final class SourceWeights {
   /** For this many updates after requests had to wait, only stalls lower the weight. */
   private static final int UPDATES_PER_BACKLOG = 10;
 
-  /**
-   * A source that starts while another has runs of this many requests raises its weight slowly,
-   * since it could not serve its part of them before its code is compiled.
-   */
-  private static final int MIN_SLOW_START_REQUESTS = 128;
+  private record Report(LoadReport figures, int payloadBytes, long timeNanos) {
+    long getReportedNanos() {
+      return 1_000 * figures.getLatencyMicros();
+    }
 
-  private static final long SLOW_START_DETECTION_NANOS = 500_000_000;
-  private static final double SLOW_START_NANOS = 20e9;
-
-  private record Report(LoadReport figures, int payloadBytes, long timeNanos) {}
+    /** A source that has failed is as slow as its next run or probe is overdue. */
+    long estimateLatencyNanos(long nowNanos) {
+      return Math.max(getReportedNanos(), nowNanos - timeNanos - REFERENCE_PROBE_INTERVAL_NANOS);
+    }
+  }
 
   private final String sourceId;
   private final LatencyMeter meter;
+  private final SlowStart slowStart;
   private final Map<String, Report> reportsByOtherSource = new TreeMap<>();
   private final Interval updateInterval = Interval.ofNanos(UPDATE_INTERVAL_NANOS);
   private double weight = FULL_WEIGHT;
   private int publishedWeight = FULL_WEIGHT;
-  private @Nullable Long startNanos;
-  private boolean isStartingSlowly;
   private int backlogUpdateCount;
   private boolean isClusterBusy;
   private boolean mayPeerBeSlow;
   private List<SourceWeight> reducedWeights = List.of();
 
-  SourceWeights(String sourceId, LatencyMeter meter) {
+  SourceWeights(String sourceId, LatencyMeter meter, SlowStart slowStart) {
+    this.slowStart = slowStart;
     this.sourceId = sourceId;
     this.meter = meter;
   }
@@ -79,25 +79,17 @@ final class SourceWeights {
     Gauge.builder("ecstream.source.weight", this::getOwnWeight)
         .description("The percentage of the producers that prefer this source which should use it")
         .register(registry);
-    Gauge.builder("ecstream.source.latency", () -> (double) meter.getLatencyNanos() / 1e9)
+    Gauge.builder("ecstream.source.latency", () -> (double) meter.getTotalLatencyNanos() / 1e9)
         .baseUnit("seconds")
         .description("The estimate that decides the weight: storing, committing and stalls")
         .register(registry);
   }
 
   void recordProposal(MetadataState.AppliedProposal proposal, long nowNanos) {
-    recordStart(nowNanos);
     for (Command command : proposal.commands()) {
       if (command.getCommitRecord().hasReport()) {
         recordCommit(command.getCommitRecord(), nowNanos);
       }
-    }
-  }
-
-  /** Only the first call counts, which is for the proposal that opens this source's session. */
-  void recordStart(long nowNanos) {
-    if (startNanos == null) {
-      startNanos = nowNanos;
     }
   }
 
@@ -110,10 +102,7 @@ final class SourceWeights {
         backlogUpdateCount = UPDATES_PER_BACKLOG;
       }
     } else {
-      isStartingSlowly |=
-          startNanos != null
-              && nowNanos - startNanos < SLOW_START_DETECTION_NANOS
-              && commit.getRangesCount() >= MIN_SLOW_START_REQUESTS;
+      slowStart.recordOtherRun(commit.getRangesList(), nowNanos);
       reportsByOtherSource.put(
           senderId, new Report(commit.getReport(), commit.getRecord().getPayloadBytes(), nowNanos));
       isClusterBusy |= commit.getRangesCount() > 0;
@@ -127,11 +116,7 @@ final class SourceWeights {
     reportsByOtherSource
         .values()
         .removeIf(report -> nowNanos - report.timeNanos() > REPORT_TIMEOUT_NANOS);
-    updateOwnWeight();
-    if (isStartingSlowly && startNanos != null) {
-      double fraction = (double) (nowNanos - startNanos) / SLOW_START_NANOS;
-      weight = Math.min(weight, FULL_WEIGHT * fraction * fraction);
-    }
+    updateOwnWeight(nowNanos);
     List<SourceWeight> weights = new ArrayList<>();
     addIfReduced(weights, sourceId, getOwnWeight());
     reportsByOtherSource.forEach(
@@ -142,7 +127,7 @@ final class SourceWeights {
   /** Returns the figures for this source's next commit. */
   LoadReport.Builder createReport() {
     return LoadReport.newBuilder()
-        .setLatencyMicros(meter.getLatencyNanos() / 1_000)
+        .setLatencyMicros(meter.getTotalLatencyNanos() / 1_000)
         .setWeight(getOwnWeight());
   }
 
@@ -185,14 +170,18 @@ final class SourceWeights {
     return sizes.length == 0 ? 0 : sizes[sizes.length / 2];
   }
 
-  private void updateOwnWeight() {
-    long latencyNanos = meter.getLatencyNanos();
-    LongStream otherLatenciesNanos =
-        reportsByOtherSource.values().stream()
-            .mapToLong(report -> 1_000 * report.figures().getLatencyMicros());
+  private void updateOwnWeight(long nowNanos) {
+    long latencyNanos = meter.getTotalLatencyNanos();
+    Collection<Report> reports = reportsByOtherSource.values();
+    mayPeerBeSlow =
+        latencyNanos > MARGIN_NANOS
+            || reports.stream().anyMatch(report -> report.getReportedNanos() > MARGIN_NANOS);
     long[] latenciesNanos =
-        LongStream.concat(LongStream.of(latencyNanos), otherLatenciesNanos).sorted().toArray();
-    mayPeerBeSlow = (double) latenciesNanos[latenciesNanos.length - 1] > MARGIN_NANOS;
+        LongStream.concat(
+                LongStream.of(latencyNanos),
+                reports.stream().mapToLong(report -> report.estimateLatencyNanos(nowNanos)))
+            .sorted()
+            .toArray();
     double limitNanos =
         MARGIN_NANOS + SLOWDOWN_FACTOR * (double) latenciesNanos[(latenciesNanos.length - 1) / 3];
     // A flood makes its source's runs slow, and would do the same at any other source.
@@ -200,7 +189,8 @@ final class SourceWeights {
     backlogUpdateCount = Math.max(0, backlogUpdateCount - 1);
     double slack = Math.clamp((1 - (double) ownNanos / limitNanos) / PROPORTIONAL_RANGE, -1, 1);
     double maxChange = slack < 0 ? MAX_DECREASE_PER_UPDATE : MAX_INCREASE_PER_UPDATE;
-    weight = Math.clamp(weight + slack * maxChange, 0, FULL_WEIGHT);
+    double maxWeight = FULL_WEIGHT * slowStart.getMaxWeightFraction(nowNanos);
+    weight = Math.clamp(weight + slack * maxChange, 0, maxWeight);
   }
 
   private static void addIfReduced(List<SourceWeight> weights, String sourceId, int weight) {

@@ -3,6 +3,7 @@ package io.ecstream.server.status;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.ecstream.server.runtime.ClusterVersion;
 import io.ecstream.server.runtime.NodeLiveness;
+import io.ecstream.server.wire.ChallengerReport;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -67,10 +68,44 @@ public record ClusterStatus(
   /**
    * The state after the committed changes.
    *
-   * @param isReplaced the model comes from an import, a rollback or a job update
+   * @param isReplaced the model comes from an import, a rollback, a job update or a promotion
+   * @param challengers null while no sink trains any
    */
   public record ModelState(
-      boolean isFrozen, long jobEpoch, boolean isReplaced, @Nullable ModelChange lastChange) {}
+      boolean isFrozen,
+      long jobEpoch,
+      boolean isReplaced,
+      @Nullable ModelChange lastChange,
+      @Nullable Challengers challengers) {}
+
+  /** The leading comparison. The fields are those of the message {@code ChallengerReport}. */
+  public record Challengers(
+      String sinkId,
+      long firstOffset,
+      long labelCount,
+      double trainedRatio,
+      boolean hasLateLabels,
+      double labelDelayMs,
+      List<Candidate> candidates) {
+
+    static Challengers fromReport(ChallengerReport report) {
+      return new Challengers(
+          report.getSinkId(),
+          report.getFirstOffset(),
+          report.getLabelCount(),
+          (double) report.getUpdateCount() / Math.max(1, report.getServedUpdateCount()),
+          report.getHasLateLabels(),
+          report.hasLabelDelayNanos() ? report.getLabelDelayNanos() / 1e6 : Double.NaN,
+          report.getCandidatesList().stream()
+              .map(
+                  losses ->
+                      new Candidate(losses.getName(), losses.getLoss(), losses.getDelayedLoss()))
+              .toList());
+    }
+  }
+
+  /** The fields are those of the message {@code ChallengerLosses}. */
+  public record Candidate(String name, double loss, double delayedLoss) {}
 
   /** {@code time} is an ISO 8601 instant, and null until scoring has reached {@code batch}. */
   public record ModelChange(String kind, long batch, long firstOffset, @Nullable String time) {}

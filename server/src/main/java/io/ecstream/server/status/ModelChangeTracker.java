@@ -3,8 +3,8 @@ package io.ecstream.server.status;
 import io.ecstream.config.EnumNames;
 import io.ecstream.protocol.v1.ChangeKind;
 import io.ecstream.protocol.v1.ModelSummary.Reason;
-import io.ecstream.server.metadata.BatchOrder;
-import io.ecstream.server.metadata.BatchSpan;
+import io.ecstream.server.metadata.order.BatchOrder;
+import io.ecstream.server.metadata.order.BatchSpan;
 import io.ecstream.server.status.ClusterStatus.ModelChange;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.OrderedBatch;
@@ -52,12 +52,12 @@ final class ModelChangeTracker {
     return lastChange;
   }
 
-  /** Returns the entry of the latest import, rollback or job update, or -1. */
+  /** Returns the entry of the latest import, rollback, job update or promotion, or -1. */
   long getReplacementBatch() {
     return replacementBatch;
   }
 
-  /** Returns the first offset after the latest import, rollback or job update, or 0. */
+  /** Returns the first offset after the latest import, rollback, job update or promotion, or 0. */
   long getModelFirstOffset() {
     return modelFirstOffset;
   }
@@ -69,7 +69,8 @@ final class ModelChangeTracker {
     if (batch > replacementBatch
         && (kind == ChangeKind.CHANGE_KIND_IMPORT
             || kind == ChangeKind.CHANGE_KIND_ROLLBACK
-            || kind == ChangeKind.CHANGE_KIND_JOB_UPDATE)) {
+            || kind == ChangeKind.CHANGE_KIND_JOB_UPDATE
+            || kind == ChangeKind.CHANGE_KIND_PROMOTION)) {
       replacementBatch = batch;
       modelFirstOffset = firstOffset;
     }

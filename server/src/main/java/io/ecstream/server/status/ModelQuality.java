@@ -2,9 +2,9 @@ package io.ecstream.server.status;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.core.model.Loss;
-import io.ecstream.core.numeric.LittleEndian;
-import io.ecstream.packing.FloatMatrix;
+import io.ecstream.packing.ColumnReader;
 import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.EventPacker;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.PackedEvents;
 import io.ecstream.protocol.v1.ResultBatch;
@@ -49,26 +49,24 @@ final class ModelQuality {
       if (slice == null) {
         return;
       }
-      sampleRows(slice.batch(), slice.listRows());
+      sampleRows(slice);
     }
   }
 
-  private void sampleRows(ResultBatch batch, int[] rows) {
-    budget.chargeCost(rows.length);
+  private void sampleRows(SamplingQueue.Slice slice) {
+    budget.chargeCost(slice.endRow() - slice.firstRow());
+    ResultBatch batch = slice.batch();
     int rowCount = Columns.countResults(batch);
     boolean isPacked = batch.hasPackedEvents();
     PackedEvents packed = batch.getPackedEvents();
     EventColumns plain = batch.getEvents();
-    double[] rowPredictions = readRows(batch.getPredictions(), rowCount, rows);
-    double[] rowLabels =
-        readRows(isPacked ? packed.getLabels() : plain.getLabels(), rowCount, rows);
+    double[] rowPredictions = readColumn(batch.getPredictions(), rowCount);
+    double[] rowLabels = readColumn(isPacked ? packed.getLabels() : plain.getLabels(), rowCount);
     double[] servedPredictions =
-        readRows(
-            isPacked ? packed.getServedPredictions() : plain.getServedPredictions(),
-            rowCount,
-            rows);
-    for (int index = 0; index < rows.length; index++) {
-      addResult(rowPredictions[index], rowLabels[index], servedPredictions[index]);
+        readColumn(
+            isPacked ? packed.getServedPredictions() : plain.getServedPredictions(), rowCount);
+    for (int row = slice.firstRow(); row < slice.endRow(); row++) {
+      addResult(rowPredictions[row], rowLabels[row], servedPredictions[row]);
     }
   }
 
@@ -104,14 +102,13 @@ final class ModelQuality {
     }
   }
 
-  /** Reads {@code rows} of a packed or plain column. An empty column has only NaN. */
-  private static double[] readRows(ByteString column, int rowCount, int[] rows) {
-    double[] values = new double[rows.length];
+  /** Reads a packed or plain column. An empty column has only NaN. */
+  private static double[] readColumn(ByteString column, int rowCount) {
+    double[] values = new double[rowCount + ColumnReader.PADDING];
     if (column.isEmpty()) {
       Arrays.fill(values, Double.NaN);
     } else {
-      FloatMatrix matrix = new FloatMatrix(column.asReadOnlyByteBuffer(), rowCount, 1);
-      LittleEndian.viewDoubles(matrix.selectRows(rows)).get(values);
+      EventPacker.readColumn(column, rowCount, values);
     }
     return values;
   }

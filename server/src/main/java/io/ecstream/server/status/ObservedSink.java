@@ -2,8 +2,8 @@ package io.ecstream.server.status;
 
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.EnumNames;
-import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.metadata.MetadataState;
+import io.ecstream.server.metadata.order.BatchOrder;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.runtime.LatencyTimers;
@@ -48,12 +48,13 @@ public final class ObservedSink implements Role {
   private final TimeWindowMax maxPauseMs;
   private final ModelChangeTracker changes = new ModelChangeTracker();
   private final StatusGauges gauges;
+  private final ChallengerGauges challengerGauges;
   private final ResultLatency resultLatency;
   private final EventLatency eventLatency;
   private final SourceReports sourceReports = new SourceReports();
   private final SubscriptionLags subscriptions;
   private final Counter resultCounter;
-  private final SampleHistory history;
+  private final ChartSamples history;
   private final Interval sampleInterval = Interval.ofMillis(1000);
   private final Interval statusInterval = Interval.ofMillis(250);
   private final long startNanos;
@@ -92,10 +93,11 @@ public final class ObservedSink implements Role {
         Counter.builder("ecstream.sink.results")
             .description("Results that this sink and every other pair have reached")
             .register(registry);
-    history = new SampleHistory(ScoringMetrics.register(registry), resultCounter);
+    history = new ChartSamples(ScoringMetrics.register(registry), resultCounter);
     status = createStatus(List.of(), startNanos);
     gauges = new StatusGauges(registry, this::getStatus);
     gauges.registerGauges(config.job().loss());
+    challengerGauges = new ChallengerGauges(registry, config.job().loss());
     sink.setResultListener((batch, nowNanos) -> quality.addResults(batch, nowNanos));
   }
 
@@ -145,6 +147,11 @@ public final class ObservedSink implements Role {
       publishStatus(nowNanos);
     }
     return delayNanos;
+  }
+
+  @Override
+  public boolean needsPoll() {
+    return sink.needsPoll();
   }
 
   @Override
@@ -234,6 +241,7 @@ public final class ObservedSink implements Role {
           quality.computeQuality(nowNanos));
     }
     status = createStatus(sources, nowNanos);
+    challengerGauges.replaceSeries(status.model() == null ? null : status.model().challengers());
     if (status.hasLostResults()) {
       reportLostResults();
     }
@@ -276,7 +284,11 @@ public final class ObservedSink implements Role {
                 state.getOrder().isFrozen(),
                 state.getOrder().getJobEpoch(),
                 changes.getReplacementBatch() >= 0,
-                changes.findLastChange()));
+                changes.findLastChange(),
+                sink.getChallengers()
+                    .findLeadingReport()
+                    .map(ClusterStatus.Challengers::fromReport)
+                    .orElse(null)));
   }
 
   private ClusterStatus.Delays describeDelays(long nowNanos) {

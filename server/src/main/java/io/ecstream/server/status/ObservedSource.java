@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link SourceRole}, measures its input, and sends every sink a {@link SourceReport}. */
 public final class ObservedSource implements Role, SourceListener {
+  private static final String WARM_UP = "it has just started, and is taking its load back";
   private static final int MAX_ADMISSIONS_PER_REPORT = 4096;
   private static final int REPORTED_FEATURES_PER_FIGURE = 5;
 
@@ -101,12 +102,13 @@ public final class ObservedSource implements Role, SourceListener {
 
   @Override
   public boolean isHealthy() {
-    return source.isHealthy();
+    return findFailure().isEmpty();
   }
 
   @Override
   public Optional<String> findFailure() {
-    return source.findFailure();
+    // A rolling restart must not stop the next source yet.
+    return source.findFailure().or(() -> Optional.of(WARM_UP).filter(_ -> source.isWarmingUp()));
   }
 
   @Override

@@ -1,6 +1,6 @@
 package io.ecstream.server.status;
 
-import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.metadata.order.BatchOrder;
 import io.ecstream.server.runtime.LatencyTimers;
 import io.ecstream.server.runtime.Timeouts;
 import io.ecstream.server.wire.SinkPairState;

@@ -5,7 +5,6 @@ import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.server.results.ResultStore;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,11 +26,7 @@ final class SamplingQueue {
   private long queuedBytes;
 
   /** The rows of {@code batch} from {@code firstRow} to before {@code endRow}. */
-  record Slice(ResultBatch batch, int firstRow, int endRow) {
-    int[] listRows() {
-      return IntStream.range(firstRow, endRow).toArray();
-    }
-  }
+  record Slice(ResultBatch batch, int firstRow, int endRow) {}
 
   private record Entry(ResultBatch batch, long arrivalNanos) {}
 

@@ -31,7 +31,7 @@ final class StatusGauges {
             registry,
             "ecstream.model.last.change.timestamp.seconds",
             "kind",
-            "Unix time of the latest import, rollback, job update, freeze or unfreeze");
+            "Unix time of the latest import, rollback, job update, promotion, freeze or unfreeze");
   }
 
   void registerGauges(Loss loss) {

@@ -5,11 +5,11 @@ import static io.ecstream.server.tables.TableTimeouts.SNAPSHOT_TAKEOVER_DELAY_NA
 
 import com.google.protobuf.ByteString;
 import io.ecstream.core.model.TableReference;
-import io.ecstream.server.metadata.BatchOrder;
-import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.MetadataState;
-import io.ecstream.server.metadata.TableRegistry;
 import io.ecstream.server.metadata.TableRules;
+import io.ecstream.server.metadata.models.TableRegistry;
+import io.ecstream.server.metadata.order.BatchOrder;
+import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.SavedModel;

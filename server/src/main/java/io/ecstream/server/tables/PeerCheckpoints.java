@@ -3,10 +3,10 @@ package io.ecstream.server.tables;
 import static io.ecstream.server.runtime.Timeouts.PROGRESS_REPORT_INTERVAL_NANOS;
 
 import io.ecstream.core.model.TableReference;
-import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.MetadataState;
-import io.ecstream.server.metadata.TableRegistry;
 import io.ecstream.server.metadata.TableRules;
+import io.ecstream.server.metadata.models.TableRegistry;
+import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.wire.Checkpoint;
 
 /**

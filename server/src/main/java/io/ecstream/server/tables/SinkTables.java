@@ -1,6 +1,6 @@
 package io.ecstream.server.tables;
 
-import io.ecstream.server.metadata.MetadataReplica;
+import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.wire.Checkpoint;
 

@@ -22,9 +22,15 @@ final class TableCache {
   private long byteCount;
   private @Nullable WeightTable latest;
 
+  /** Not among the entries, whose order is that of the versions: the import may be refused. */
+  private @Nullable WeightTable imported;
+
   @Nullable WeightTable findTable(long id) {
     Entry entry = entriesById.get(id);
-    return entry == null ? null : entry.table();
+    if (entry != null) {
+      return entry.table();
+    }
+    return imported != null && imported.getReference().id() == id ? imported : null;
   }
 
   /** Returns the version that the update chain has reached. */
@@ -40,8 +46,15 @@ final class TableCache {
     latest = table;
   }
 
-  /** Keeps {@code table} at least until the next {@link #evictTables}. */
-  void addTable(WeightTable table) {
+  /** Keeps {@code table} until the update chain reaches it, or until the next import. */
+  void addImport(WeightTable table) {
+    imported = table;
+  }
+
+  private void addTable(WeightTable table) {
+    if (imported != null && imported.getReference().equals(table.getReference())) {
+      imported = null;
+    }
     removeEntry(table);
     WeightTable previous =
         entriesById.isEmpty() ? table : entriesById.lastEntry().getValue().table();

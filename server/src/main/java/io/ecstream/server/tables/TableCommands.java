@@ -4,9 +4,9 @@ import static io.ecstream.server.tables.TableTimeouts.TABLE_COMMAND_TIMEOUT_NANO
 
 import com.google.protobuf.ByteString;
 import io.ecstream.core.model.TableReference;
-import io.ecstream.server.metadata.MetadataReplica;
-import io.ecstream.server.metadata.Outcome;
-import io.ecstream.server.metadata.TableRegistry;
+import io.ecstream.server.metadata.command.Outcome;
+import io.ecstream.server.metadata.models.TableRegistry;
+import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.wire.Command;
 import io.grpc.Status;

@@ -9,7 +9,7 @@ import io.ecstream.core.model.Model;
 import io.ecstream.core.model.TableReference;
 import io.ecstream.core.model.TableSnapshot;
 import io.ecstream.core.model.WeightTable;
-import io.ecstream.server.metadata.TableRegistry;
+import io.ecstream.server.metadata.models.TableRegistry;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.wire.Checkpoint;
@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class TableLoader implements ModelLoader {
   /** The heap that a sink needs for each weight: for its versions, a snapshot and an export. */
   private static final long HEAP_BYTES_PER_WEIGHT = 160;
+
+  /** For each challenger and for the job's optimizer beside them: its versions and snapshots. */
+  private static final long HEAP_BYTES_PER_CANDIDATE_WEIGHT = 40;
 
   private final Environment environment;
   private final TableHolder holder;
@@ -39,13 +42,20 @@ public final class TableLoader implements ModelLoader {
    * Throws {@link IllegalArgumentException} if this process's heap is too small for {@code job}.
    */
   public static void validateHeap(Job job) {
-    long requiredMib =
-        job.hasHashedColumns() ? (HEAP_BYTES_PER_WEIGHT << job.hashing().bits()) >> 20 : 0;
+    int challengerCount = job.challengers().size();
+    long bytesPerWeight =
+        HEAP_BYTES_PER_WEIGHT
+            + (challengerCount == 0 ? 0 : (challengerCount + 1) * HEAP_BYTES_PER_CANDIDATE_WEIGHT);
+    long requiredMib = job.hasHashedColumns() ? (bytesPerWeight << job.hashing().bits()) >> 20 : 0;
     long heapMib = Runtime.getRuntime().maxMemory() >> 20;
     if (heapMib < requiredMib) {
       throw new IllegalArgumentException(
-          "hash_bits is %d, which needs a heap of %d MiB in each sink, but this one has %d MiB; reduce hash_bits, or raise -Xmx in ECSTREAM_SINK_JAVA_OPTIONS"
-              .formatted(job.hashing().bits(), requiredMib, heapMib));
+          "hash_bits is %d%s, which needs a heap of %d MiB in each sink, but this one has %d MiB; reduce hash_bits, or raise -Xmx in ECSTREAM_SINK_JAVA_OPTIONS"
+              .formatted(
+                  job.hashing().bits(),
+                  challengerCount == 0 ? "" : " with " + challengerCount + " challengers",
+                  requiredMib,
+                  heapMib));
     }
   }
 
@@ -75,9 +85,9 @@ public final class TableLoader implements ModelLoader {
   }
 
   /** Lets this sink supply the table of {@code model} to a request that follows in this poll. */
-  public void addTable(Model model) {
+  public void addImport(Model model) {
     if (model.getHashedWeights().getReference().usedCount() > 0) {
-      cache.addTable(model.getHashedWeights().getTable());
+      cache.addImport(model.getHashedWeights().getTable());
     }
   }
 

@@ -5,7 +5,7 @@ import static io.ecstream.server.tables.TableTimeouts.TABLE_COPY_TIMEOUT_NANOS;
 import io.ecstream.config.Members;
 import io.ecstream.protocol.v1.Member;
 import io.ecstream.server.metadata.MetadataState;
-import io.ecstream.server.metadata.TableRegistry;
+import io.ecstream.server.metadata.models.TableRegistry;
 import io.ecstream.server.wire.TableState;
 import java.util.ArrayList;
 import java.util.Collections;

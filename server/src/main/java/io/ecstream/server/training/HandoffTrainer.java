@@ -3,7 +3,7 @@ package io.ecstream.server.training;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.core.model.Model;
-import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.metadata.order.BatchOrder;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.wire.Handoff;
 import io.ecstream.server.wire.ModelVersion;

@@ -12,14 +12,22 @@ import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.concurrent.TimeUnit;
 
 /** Creates event loops and matching sockets, on epoll. */
 public final class EventLoops {
   private EventLoops() {}
 
   public static EventLoopGroup createGroup(String threadName, int threadCount) {
-    return new MultiThreadIoEventLoopGroup(
-        threadCount, new DefaultThreadFactory(threadName, true), EpollIoHandler.newFactory());
+    EventLoopGroup group =
+        new MultiThreadIoEventLoopGroup(
+            threadCount, new DefaultThreadFactory(threadName, true), EpollIoHandler.newFactory());
+    // A loop without any scheduled task wakes every second.
+    for (EventExecutor loop : group) {
+      var _ = loop.scheduleWithFixedDelay(() -> {}, 1, 1, TimeUnit.HOURS);
+    }
+    return group;
   }
 
   public static Class<? extends ServerChannel> getServerChannelType() {

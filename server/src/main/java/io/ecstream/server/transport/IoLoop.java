@@ -14,14 +14,17 @@ import io.netty.channel.unix.FileDescriptor;
 import io.netty.util.concurrent.ThreadAwareExecutor;
 import java.lang.Thread.UncaughtExceptionHandler;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A thread that serves connections and tasks, and optionally a role. One iteration waits for a
  * socket, a task or the role's deadline; reads the ready connections; runs the tasks; polls the
- * role; and writes what all of that has sent, with one system call per connection.
+ * role; and writes what all of that has sent, with one system call per connection. If those are
+ * many, a loop that has a <em>writer</em> leaves them to that thread.
  *
  * <p>Tasks wait until the loop is started. An exception ends the thread, and reaches its handler.
  */
@@ -29,10 +32,14 @@ public final class IoLoop implements RoleExecutor, AutoCloseable {
   /** Bounds the delay of reads and timed work under a continuous stream of tasks. */
   private static final int MAX_TASKS_PER_ITERATION = 128;
 
+  /** Fewer writes take less time than waking the writer and waiting for it. */
+  static final int MIN_DELEGATED_WRITE_COUNT = 6;
+
   /** The value by which {@link IoHandlerContext#deadlineNanos} asks for no timeout. */
   private static final long NO_DEADLINE = -1;
 
   private final Thread thread;
+  private final @Nullable Executor writer;
   private final IoHandler epoll;
   private final Context context = new Context();
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
@@ -40,11 +47,13 @@ public final class IoLoop implements RoleExecutor, AutoCloseable {
   private final Queue<SendQueue> unwrittenQueues = new ArrayDeque<>();
   private @Nullable Role role;
   private volatile long pollDeadlineNanos = NO_DEADLINE;
-  private boolean isPollRequested;
+  private boolean hasRunTask;
+  private boolean hasDeliveredMessage;
   private boolean isClosed;
   private volatile long busyNanos;
 
-  public IoLoop(String threadName, UncaughtExceptionHandler failureHandler) {
+  IoLoop(String threadName, @Nullable Executor writer, UncaughtExceptionHandler failureHandler) {
+    this.writer = writer;
     thread = new LoopThread(this::runLoop, threadName);
     thread.setDaemon(true);
     thread.setUncaughtExceptionHandler(failureHandler);
@@ -102,9 +111,13 @@ public final class IoLoop implements RoleExecutor, AutoCloseable {
     return Thread.currentThread() == thread;
   }
 
-  /** Polls the role in this iteration. For the loop's thread, as are the following methods. */
-  void requestPoll() {
-    isPollRequested = true;
+  boolean hasWriter() {
+    return writer != null;
+  }
+
+  /** Notes that the role gets a message. For the loop's thread, as are the following methods. */
+  void recordMessage() {
+    hasDeliveredMessage = true;
   }
 
   /** Writes {@code queue} at the end of this iteration. */
@@ -138,21 +151,36 @@ public final class IoLoop implements RoleExecutor, AutoCloseable {
       ready.connection.handleReadiness(ready.readyOperations);
     }
     runTasks();
-    if (role != null && (isPollRequested || startNanos - pollDeadlineNanos >= 0)) {
-      isPollRequested = false;
+    if (role != null
+        && (hasRunTask
+            || (hasDeliveredMessage && role.needsPoll())
+            || startNanos - pollDeadlineNanos >= 0)) {
+      hasRunTask = false;
+      hasDeliveredMessage = false;
       long delayNanos = role.poll();
       pollDeadlineNanos = System.nanoTime() + delayNanos;
     }
-    for (SendQueue queue; (queue = unwrittenQueues.poll()) != null; ) {
-      queue.writeDeferredMessages();
-    }
+    writeQueues();
     busyNanos += System.nanoTime() - startNanos;
+  }
+
+  private void writeQueues() {
+    if (writer != null && unwrittenQueues.size() >= MIN_DELEGATED_WRITE_COUNT) {
+      List<SendQueue> queues = List.copyOf(unwrittenQueues);
+      unwrittenQueues.clear();
+      queues.forEach(SendQueue::endDeferral);
+      writer.execute(() -> queues.forEach(SendQueue::writeQueuedMessages));
+    }
+    for (SendQueue queue; (queue = unwrittenQueues.poll()) != null; ) {
+      queue.endDeferral();
+      queue.writeQueuedMessages();
+    }
   }
 
   private void runTasks() {
     Runnable task;
     for (int count = 0; count < MAX_TASKS_PER_ITERATION && (task = tasks.poll()) != null; count++) {
-      isPollRequested = true;
+      hasRunTask = true;
       task.run();
     }
   }

@@ -52,7 +52,7 @@ final class MessageReceiver implements FrameDecoder.BodyHandler {
     NodeMessage message = parseMessage(body);
     metrics.receivedBytes.add(FrameDecoder.OVERHEAD_BYTES + body.length);
     if (roleExecutor.equals(loop)) {
-      loop.requestPoll();
+      loop.recordMessage();
       messageHandler.accept(message);
       return;
     }

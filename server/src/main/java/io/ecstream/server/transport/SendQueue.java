@@ -12,7 +12,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * another. Whoever finds the queue idle <em>claims</em> it, and has it written:
  *
  * <ul>
- *   <li>The connection's loop writes at the end of its iteration, so messages share a system call.
+ *   <li>The connection's loop, or its writer, writes at the end of the iteration, so messages share
+ *       a system call.
  *   <li>Another loop, such as the role thread with a record, passes the work to that loop.
  *   <li>Any other thread, such as a worker with pieces, writes at once, while its data is cached.
  * </ul>
@@ -78,7 +79,7 @@ final class SendQueue {
     }
     messages.add(message);
     if (loop.isCurrentThread()) {
-      if (previousBytes + frameBytes > MAX_DEFERRED_BYTES) {
+      if (previousBytes + frameBytes > MAX_DEFERRED_BYTES && !loop.hasWriter()) {
         writeIfIdle();
       } else if (!isDeferred) {
         isDeferred = true;
@@ -109,8 +110,11 @@ final class SendQueue {
   }
 
   /** For the loop's thread. */
-  void writeDeferredMessages() {
+  void endDeferral() {
     isDeferred = false;
+  }
+
+  void writeQueuedMessages() {
     if (!messages.isEmpty()) {
       writeIfIdle();
     }

@@ -1,5 +1,6 @@
 // Polls /status and renders it.
 
+import { describeComparison, listCandidateRows } from "./challengers.js";
 import { renderCharts } from "./charts.js";
 import { diagnoseCluster } from "./diagnosis.js";
 import { createElement, replaceContent } from "./elements.js";
@@ -35,11 +36,20 @@ function renderTable(id, rows) {
       ...figures.map((text) => createElement("td", {}, text)))));
 }
 
+function renderChallengers(challengers) {
+  document.getElementById("challengers").hidden = challengers === null;
+  if (challengers !== null) {
+    renderTable("candidates", listCandidateRows(challengers));
+    replaceContent("comparison", describeComparison(challengers));
+  }
+}
+
 function renderStatus(status) {
   renderFindings(diagnoseCluster(status));
   renderIdentity(status);
   replaceContent("model-state", describeModel(status));
   renderCharts(status);
+  renderChallengers(status.model?.challengers ?? null);
   renderNodes(status);
   renderTable("subscriptions", status.subscriptions.toSorted((a, b) => b.is_expired - a.is_expired).map((entry) =>
     [entry.name, formatCount(entry.position), entry.is_expired ? "expired" : formatCount(entry.lag)]));

@@ -17,20 +17,20 @@ class CommitAnnouncerTest {
   private static final List<String> WITNESS_IDS = List.of("a", "b", "c", "d");
 
   private final RecordingNetwork network = new RecordingNetwork();
-  private final ReleaseRule rule = new ReleaseRule();
+  private final DeliveryRule rule = new DeliveryRule();
   private final CommitAnnouncer announcer = new CommitAnnouncer(rule);
-  private final List<MetadataFollower> followers =
+  private final List<ReplicaFeed> feeds =
       WITNESS_IDS.stream()
           .map(
               id ->
-                  new MetadataFollower(
+                  new ReplicaFeed(
                       id, network, new ProposalTail(0), rule, MetadataSnapshot::getDefaultInstance))
           .toList();
   private HistoryPosition applied = HistoryPosition.getDefaultInstance();
   private long nowNanos;
 
   @BeforeEach
-  void releaseFirstEntry() {
+  void deliverFirstEntry() {
     WitnessList.Builder list = WitnessList.newBuilder();
     WITNESS_IDS.forEach(id -> list.addWitnesses(Witness.newBuilder().setId(id).setZone(id)));
     rule.replaceLists(List.of(list.build()));
@@ -77,7 +77,7 @@ class CommitAnnouncerTest {
 
   /** Returns the receivers of announcements. */
   private List<String> pollAnnouncer() {
-    var _ = announcer.poll(followers, applied, rule.getReleasedCount(applied), nowNanos);
+    var _ = announcer.poll(feeds, applied, rule.getDeliverableCount(applied), nowNanos);
     return WITNESS_IDS.stream().filter(id -> !network.takeMessages(id).isEmpty()).toList();
   }
 }

@@ -6,7 +6,7 @@ import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.ClusterConfigFile;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
-import io.ecstream.server.metadata.MetadataReplica;
+import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.runtime.NodeExecutors;

@@ -34,6 +34,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ControllerRoleTest {
+  private static final long FOLLOW_SEND_NANOS = 77;
   private static final String SOURCE_ID = "source-0";
 
   private final Scheduler scheduler = new Scheduler();
@@ -66,7 +67,7 @@ class ControllerRoleTest {
   }
 
   @Test
-  void repeatsOnlyOnceTheFollowerHasStalled() {
+  void repeatsOnlyOnceTheReplicaHasStalled() {
     consensus.isLeader = true;
     commitProposal(10);
     long firstHash = expectedState.getHistoryHash();
@@ -81,16 +82,17 @@ class ControllerRoleTest {
             .setPosition(expectedState.getPosition());
 
     assertThat(sendFollowRequest(1, false).getFirst().getMetadataEntries())
-        .isEqualTo(position.build());
+        .isEqualTo(position.setRequestNanos(FOLLOW_SEND_NANOS).build());
     assertThat(sendFollowRequest(1, false).getFirst().getMetadataEntries())
-        .isEqualTo(position.addProposals(lostProposal).build());
+        .isEqualTo(position.clearRequestNanos().addProposals(lostProposal).build());
     assertThat(sendFollowRequest(1, false).getFirst().getMetadataEntries())
         .as("the answer while the repeat is in flight")
-        .isEqualTo(position.clearProposals().setRepeatCount(1).build());
+        .isEqualTo(
+            position.clearProposals().setRepeatCount(1).setRequestNanos(FOLLOW_SEND_NANOS).build());
   }
 
   @Test
-  void skipsWhatTheFollowerHasFromAnotherController() {
+  void skipsWhatTheReplicaHasFromAnotherController() {
     consensus.isLeader = true;
     sendFollowRequest(2, false);
     commitProposal(10);
@@ -101,7 +103,7 @@ class ControllerRoleTest {
   }
 
   @Test
-  void stopsPushingToAnUnresponsiveFollower() {
+  void stopsPushingToAnUnresponsiveReplica() {
     consensus.isLeader = true;
     sendFollowRequest(0, false);
     scheduler.runFor(Duration.ofSeconds(1));
@@ -112,7 +114,7 @@ class ControllerRoleTest {
   }
 
   @Test
-  void pushesWithoutLeadingOnlyAfterTheFollowerWasBehind() {
+  void pushesWithoutLeadingOnlyAfterTheReplicaWasBehind() {
     sendFollowRequest(0, false);
     commitProposal(10);
     role.poll();
@@ -124,7 +126,7 @@ class ControllerRoleTest {
     role.poll();
     assertThat(network.takeMessages(SOURCE_ID)).hasSize(1);
 
-    scheduler.runFor(Duration.ofNanos(Timeouts.FOLLOWER_PUSH_DURATION_NANOS));
+    scheduler.runFor(Duration.ofNanos(Timeouts.REPLICA_FEED_PUSH_DURATION_NANOS));
     sendFollowRequest(2, false);
     commitProposal(30);
     role.poll();
@@ -143,7 +145,7 @@ class ControllerRoleTest {
   }
 
   @Test
-  void sendsASnapshotToAFollowerBelowTheTail() {
+  void sendsASnapshotToAReplicaBelowTheTail() {
     for (int index = 0; index < 20; index++) {
       commitProposal(1 << 20);
     }
@@ -357,6 +359,7 @@ class ControllerRoleTest {
         FollowMetadata.newBuilder()
             .setAppliedCount(appliedCount)
             .setNeedsSnapshot(needsSnapshot)
+            .setSendNanos(FOLLOW_SEND_NANOS)
             .setWitnessReport(
                 WitnessReport.newBuilder()
                     .setPosition(HistoryPosition.newBuilder().setEntryCount(announcedCount))

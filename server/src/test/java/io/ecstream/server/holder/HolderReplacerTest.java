@@ -3,8 +3,8 @@ package io.ecstream.server.holder;
 import static io.ecstream.server.holder.HolderReplacer.MAX_SPANS_PER_SCAN;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.metadata.MetadataState;
+import io.ecstream.server.metadata.order.BatchOrder;
 import io.ecstream.server.wire.AddHolder;
 import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.OrderedBatch;

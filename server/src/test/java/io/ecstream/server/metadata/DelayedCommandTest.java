@@ -14,6 +14,8 @@ import io.ecstream.protocol.v1.DeleteSubscriptionRequest;
 import io.ecstream.protocol.v1.OpenProducerRequest;
 import io.ecstream.protocol.v1.OpenProducerResponse;
 import io.ecstream.protocol.v1.Subscription;
+import io.ecstream.server.metadata.command.LimitSets;
+import io.ecstream.server.metadata.command.Outcome;
 import io.ecstream.server.wire.ChangeModel;
 import io.ecstream.server.wire.Command;
 import io.ecstream.server.wire.OrderedBatch;

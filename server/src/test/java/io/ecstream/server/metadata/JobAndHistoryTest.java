@@ -4,6 +4,7 @@ import static io.ecstream.server.metadata.MetadataDriver.assertFailure;
 import static io.ecstream.server.metadata.MetadataDriver.createRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ecstream.core.model.Challenger;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.HashSettings;
 import io.ecstream.core.model.InputColumns;
@@ -13,6 +14,8 @@ import io.ecstream.core.model.OptimizerSettings;
 import io.ecstream.protocol.v1.ChangeKind;
 import io.ecstream.protocol.v1.ModelSummary.Reason;
 import io.ecstream.protocol.v1.ProduceResponse;
+import io.ecstream.server.metadata.command.Outcome;
+import io.ecstream.server.metadata.models.JobCodec;
 import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.wire.ChangeModel;
 import io.ecstream.server.wire.Checkpoint;
@@ -52,7 +55,10 @@ class JobAndHistoryTest {
             new OptimizerSettings(OptimizerSettings.Type.FTRL, 3, 0, 5, 6),
             7000,
             new InputColumns("a", "b", "c"),
-            new HashSettings(List.of(new HashSettings.Cross("z", "y")), 9));
+            new HashSettings(List.of(new HashSettings.Cross("z", "y")), 9),
+            List.of(
+                new Challenger(
+                    "d", new OptimizerSettings(OptimizerSettings.Type.ADAGRAD, 8, 0, 10, 11))));
     assertThat(
             JobCodec.decodeJob(
                 Protobufs.parseMessage(
@@ -60,7 +66,7 @@ class JobAndHistoryTest {
         .isEqualTo(job);
     assertThat(Job.class.getRecordComponents())
         .as("add a new component to JobCodec and to this test")
-        .hasSize(8);
+        .hasSize(9);
   }
 
   @Test

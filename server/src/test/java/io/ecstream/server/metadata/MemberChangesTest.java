@@ -8,6 +8,8 @@ import io.ecstream.protocol.v1.ChangeMembersRequest;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
 import io.ecstream.protocol.v1.Member;
 import io.ecstream.protocol.v1.ProduceResponse;
+import io.ecstream.server.metadata.command.LimitSets;
+import io.ecstream.server.metadata.command.Outcome;
 import io.ecstream.server.runtime.ClusterVersion;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.ClusterDefinition;

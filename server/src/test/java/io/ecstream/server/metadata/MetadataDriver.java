@@ -7,6 +7,9 @@ import io.ecstream.protocol.v1.DeleteProducerRequest;
 import io.ecstream.protocol.v1.OpenProducerRequest;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.protocol.v1.ProducerDescription;
+import io.ecstream.server.metadata.command.LimitSets;
+import io.ecstream.server.metadata.command.Outcome;
+import io.ecstream.server.metadata.producers.ProducerRegistry;
 import io.ecstream.server.wire.Command;
 import io.ecstream.server.wire.CommandList;
 import io.ecstream.server.wire.CommitRecord;
@@ -18,20 +21,20 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Applies single commands of one node to a {@link MetadataState}. */
-final class MetadataDriver {
-  MetadataState state = new MetadataState();
+public final class MetadataDriver {
+  public MetadataState state = new MetadataState();
 
   /** Null creates proposals of format version 1. */
-  @Nullable MetadataLimits limits = LimitSets.createCurrent(8L << 30);
+  public @Nullable MetadataLimits limits = LimitSets.createCurrent(8L << 30);
 
   private long nextOwnerToken = 1;
 
-  static <T> T getResponse(Outcome outcome, Class<T> responseType) {
+  public static <T> T getResponse(Outcome outcome, Class<T> responseType) {
     assertThat(outcome).isInstanceOf(Outcome.Answered.class);
     return responseType.cast(((Outcome.Answered) outcome).response());
   }
 
-  static void assertFailure(Outcome outcome, Status.Code code, String... descriptionParts) {
+  public static void assertFailure(Outcome outcome, Status.Code code, String... descriptionParts) {
     assertThat(outcome).isInstanceOf(Outcome.Failed.class);
     Status status = ((Outcome.Failed) outcome).status();
     assertThat(status.getCode()).isEqualTo(code);
@@ -39,7 +42,8 @@ final class MetadataDriver {
   }
 
   /** Returns a range of one event. */
-  static ProducerRange createRange(String producerId, long epoch, long sequence, int cursorBytes) {
+  public static ProducerRange createRange(
+      String producerId, long epoch, long sequence, int cursorBytes) {
     return ProducerRange.newBuilder()
         .setProducerId(producerId)
         .setEpoch(epoch)
@@ -49,15 +53,15 @@ final class MetadataDriver {
         .build();
   }
 
-  ProducerRegistry getRegistry() {
+  public ProducerRegistry getRegistry() {
     return state.getProducers().getRegistry();
   }
 
-  void restoreFromSnapshot() {
+  public void restoreFromSnapshot() {
     state = MetadataState.fromSnapshot(state.toSnapshot());
   }
 
-  Outcome openProducer(String producerId, long expectedEpoch) {
+  public Outcome openProducer(String producerId, long expectedEpoch) {
     return applyCommand(
         Command.newBuilder()
             .setOpenProducer(
@@ -67,7 +71,7 @@ final class MetadataDriver {
                     .setExpectedEpoch(expectedEpoch)));
   }
 
-  Command.Builder createDeletion(String producerId, boolean allowsReuse) {
+  public Command.Builder createDeletion(String producerId, boolean allowsReuse) {
     ProducerDescription producer = getRegistry().describeProducer(producerId);
     return Command.newBuilder()
         .setDeleteProducer(
@@ -78,23 +82,23 @@ final class MetadataDriver {
                 .setAllowReuse(allowsReuse));
   }
 
-  Outcome deleteProducer(String producerId, boolean allowsReuse) {
+  public Outcome deleteProducer(String producerId, boolean allowsReuse) {
     return applyCommand(createDeletion(producerId, allowsReuse));
   }
 
   /** Commits one record, and returns the response to its first range. */
-  ProduceResponse commitRanges(ProducerRange... ranges) {
+  public ProduceResponse commitRanges(ProducerRange... ranges) {
     CommitRecord.Builder record =
         CommitRecord.newBuilder().addAllRanges(List.of(ranges)).setMaxBacklogBytes(Long.MAX_VALUE);
     Outcome outcome = applyCommand(Command.newBuilder().setCommitRecord(record));
     return ((Outcome.RangeResponses) outcome).responses().getFirst();
   }
 
-  Outcome applyCommand(Command.Builder command) {
+  public Outcome applyCommand(Command.Builder command) {
     return applyCommand("node", command);
   }
 
-  Outcome applyCommand(String nodeId, Command.Builder command) {
+  public Outcome applyCommand(String nodeId, Command.Builder command) {
     CommandList.Builder list =
         CommandList.newBuilder()
             .setIncarnation(state.getSession(nodeId).getIncarnation())

@@ -19,6 +19,9 @@ import io.ecstream.protocol.v1.DeleteSubscriptionRequest;
 import io.ecstream.protocol.v1.ImportModelRequest;
 import io.ecstream.protocol.v1.OpenProducerRequest;
 import io.ecstream.protocol.v1.ProduceResponse;
+import io.ecstream.server.metadata.command.LimitSets;
+import io.ecstream.server.metadata.command.Outcome;
+import io.ecstream.server.metadata.order.BatchOrder;
 import io.ecstream.server.wire.ChangeModel;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.ClusterDefinition;
@@ -90,10 +93,10 @@ class MetadataLimitsTest {
 
   @Test
   void refusesImportsAtTheLimitOfRetainedBatches() {
-    LongStream.rangeClosed(1, BatchOrder.MAX_RETAINED_SPANS + 1)
+    LongStream.rangeClosed(1, LimitSets.MAX_RETAINED_SPANS + 1)
         .forEach(token -> importModel(Coefficients.getDefaultInstance(), token));
 
-    assertThat(driver.state.getOrder().getNextBatch()).isEqualTo(BatchOrder.MAX_RETAINED_SPANS);
+    assertThat(driver.state.getOrder().getNextBatch()).isEqualTo(LimitSets.MAX_RETAINED_SPANS);
   }
 
   @Test

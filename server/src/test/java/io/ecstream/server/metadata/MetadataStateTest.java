@@ -11,6 +11,8 @@ import io.ecstream.protocol.v1.CommitPositionRequest;
 import io.ecstream.protocol.v1.OpenProducerRequest;
 import io.ecstream.protocol.v1.OpenProducerResponse;
 import io.ecstream.protocol.v1.ProduceResponse;
+import io.ecstream.server.metadata.command.LimitSets;
+import io.ecstream.server.metadata.command.Outcome;
 import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.ClusterDefinition;
@@ -102,7 +104,7 @@ class MetadataStateTest {
 
   @Test
   void refusesWhileTooManyMicroBatchesAreRetained() {
-    int limit = BatchOrder.MAX_RETAINED_SPANS;
+    int limit = LimitSets.MAX_RETAINED_SPANS;
     for (int index = 0; index <= limit; index++) {
       Command.Builder command = createCommit(index, createRange("a", 1, index * 10L));
       command.getCommitRecordBuilder().setMaxBacklogBytes(Long.MAX_VALUE);

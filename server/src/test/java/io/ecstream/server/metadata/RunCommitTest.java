@@ -3,6 +3,8 @@ package io.ecstream.server.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.ecstream.server.metadata.command.BacklogCharge;
+import io.ecstream.server.metadata.order.BatchOrder;
 import io.ecstream.server.runtime.ClusterVersion;
 import io.ecstream.server.wire.AddHolder;
 import io.ecstream.server.wire.Checkpoint;

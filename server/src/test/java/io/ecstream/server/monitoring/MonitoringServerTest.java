@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ecstream.config.certificates.CertificateGenerator;
-import io.ecstream.config.certificates.TlsFiles;
+import io.ecstream.config.certificates.IdentityFiles;
 import io.ecstream.server.runtime.Role;
 import io.ecstream.server.security.NodeCertificates;
 import io.ecstream.server.security.TlsContexts;
@@ -130,7 +130,7 @@ class MonitoringServerTest {
   void aTlsClientWithACertificateReadsEverythingOnEachConnection() throws Exception {
     startTlsServer();
     failure = Optional.of("sink-1 has another job");
-    SSLContext tls = createClientContext(TlsFiles.locate(directory, "client"));
+    SSLContext tls = createClientContext(IdentityFiles.locate(directory, "client"));
     // The later connections may resume the first one's session.
     for (int index = 0; index < 3; index++) {
       try (HttpClient authenticated = HttpClient.newBuilder().sslContext(tls).build()) {
@@ -143,8 +143,8 @@ class MonitoringServerTest {
   @Test
   void aRemovalEndsTheAccessOfANodeOnItsOpenConnection() throws Exception {
     startTlsServer();
-    try (HttpClient node = createTlsClient(TlsFiles.locate(directory, "sink-0"));
-        HttpClient operator = createTlsClient(TlsFiles.locate(directory, "client"))) {
+    try (HttpClient node = createTlsClient(IdentityFiles.locate(directory, "sink-0"));
+        HttpClient operator = createTlsClient(IdentityFiles.locate(directory, "client"))) {
       assertThat(sendGet(node, "https", "/metrics").statusCode()).isEqualTo(200);
       removedIds = List.of("sink-0", "client");
       assertThat(sendGet(node, "https", "/metrics").statusCode()).isEqualTo(403);
@@ -156,7 +156,7 @@ class MonitoringServerTest {
   void refusesTheCertificateOfAnotherAuthority(@TempDir Path otherDirectory) throws Exception {
     startTlsServer();
     writeCertificates(otherDirectory);
-    try (HttpClient foreign = createTlsClient(TlsFiles.locate(otherDirectory, "client"))) {
+    try (HttpClient foreign = createTlsClient(IdentityFiles.locate(otherDirectory, "client"))) {
       assertThatThrownBy(() -> sendGet(foreign, "https", "/metrics"))
           .isInstanceOf(IOException.class);
     }
@@ -166,7 +166,7 @@ class MonitoringServerTest {
     writeCertificates(directory);
     startServer(
         Runnable::run,
-        new NodeCertificates(TlsFiles.locate(directory, "sink-0"))
+        new NodeCertificates(IdentityFiles.locate(directory, "sink-0"))
             .addContext(TlsContexts::createOptionalAuthServerContext));
   }
 
@@ -175,15 +175,15 @@ class MonitoringServerTest {
         createConfig(tlsDirectory, createNode("sink-0", address)));
   }
 
-  private HttpClient createTlsClient(@Nullable TlsFiles identity) throws IOException {
+  private HttpClient createTlsClient(@Nullable IdentityFiles identity) throws IOException {
     return HttpClient.newBuilder().sslContext(createClientContext(identity)).build();
   }
 
-  private SSLContext createClientContext(@Nullable TlsFiles identity) throws IOException {
+  private SSLContext createClientContext(@Nullable IdentityFiles identity) throws IOException {
     SslContextBuilder tls =
         SslContextBuilder.forClient()
             .sslProvider(SslProvider.JDK)
-            .trustManager(TlsFiles.locate(directory, "client").authorityFile().toFile());
+            .trustManager(IdentityFiles.locate(directory, "client").authorityFile().toFile());
     if (identity != null) {
       tls.keyManager(identity.certificateFile().toFile(), identity.keyFile().toFile());
     }

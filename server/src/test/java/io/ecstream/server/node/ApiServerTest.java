@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Empty;
 import io.ecstream.config.certificates.CertificateGenerator;
-import io.ecstream.config.certificates.TlsFiles;
+import io.ecstream.config.certificates.IdentityFiles;
 import io.ecstream.protocol.ClusterIdHeader;
 import io.ecstream.protocol.v1.AdminGrpc;
 import io.ecstream.protocol.v1.ResultsGrpc;
@@ -62,12 +62,12 @@ class ApiServerTest {
             group,
             address,
             "test",
-            new NodeCertificates(TlsFiles.locate(directory, "sink-0")),
+            new NodeCertificates(IdentityFiles.locate(directory, "sink-0")),
             new SimpleMeterRegistry(),
             List.of(
                 createEchoService(ResultsGrpc.SERVICE_NAME),
                 createEchoService(AdminGrpc.SERVICE_NAME)));
-    TlsFiles files = TlsFiles.locate(directory, name);
+    IdentityFiles files = IdentityFiles.locate(directory, name);
     TlsChannelCredentials.Builder credentials =
         TlsChannelCredentials.newBuilder().trustManager(files.authorityFile().toFile());
     if (!name.isEmpty()) {

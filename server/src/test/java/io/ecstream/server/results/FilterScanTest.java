@@ -12,7 +12,7 @@ import io.ecstream.protocol.StreamShards;
 import io.ecstream.protocol.v1.FilteredResults;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.StreamFilter;
-import io.ecstream.server.metadata.SubscriptionFilter;
+import io.ecstream.server.metadata.subscriptions.SubscriptionFilter;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;

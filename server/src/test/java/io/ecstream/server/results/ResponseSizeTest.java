@@ -10,7 +10,7 @@ import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.StreamFilter;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
-import io.ecstream.server.metadata.SubscriptionFilter;
+import io.ecstream.server.metadata.subscriptions.SubscriptionFilter;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;

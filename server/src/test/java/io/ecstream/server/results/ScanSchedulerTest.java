@@ -9,7 +9,7 @@ import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.EventPacker;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.StreamFilter;
-import io.ecstream.server.metadata.SubscriptionFilter;
+import io.ecstream.server.metadata.subscriptions.SubscriptionFilter;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.NodeExecutors;
 import io.ecstream.server.runtime.ProcessEnvironment;

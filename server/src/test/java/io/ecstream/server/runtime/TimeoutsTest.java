@@ -3,8 +3,6 @@ package io.ecstream.server.runtime;
 import static io.ecstream.server.runtime.Timeouts.BUSY_POLL_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.CONTROLLER_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.FIRST_PING_DELAY_NANOS;
-import static io.ecstream.server.runtime.Timeouts.FOLLOWER_STALL_CHECK_INTERVAL_NANOS;
-import static io.ecstream.server.runtime.Timeouts.FOLLOWER_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.FOLLOW_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.HEDGE_CHECK_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.HOLDER_BACKOFF_NANOS;
@@ -22,6 +20,8 @@ import static io.ecstream.server.runtime.Timeouts.PROPOSAL_DEDUPLICATION_TIMEOUT
 import static io.ecstream.server.runtime.Timeouts.PROPOSAL_RETRY_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.REPLICATION_STALL_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.REPLICATION_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.REPLICA_FEED_STALL_CHECK_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.REPLICA_FEED_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.REPLY_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.RESULT_LOSS_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.RESULT_SYNC_TIMEOUT_NANOS;
@@ -80,18 +80,19 @@ final class TimeoutsTest {
 
   @Test
   void controllersCheckForAStallAtEveryFollowRequest() {
-    assertThat(FOLLOWER_STALL_CHECK_INTERVAL_NANOS).isLessThan(FOLLOW_INTERVAL_NANOS);
+    assertThat(REPLICA_FEED_STALL_CHECK_INTERVAL_NANOS).isLessThan(FOLLOW_INTERVAL_NANOS);
   }
 
   @Test
   void replicaTimesOutBeforeControllersStopSendingToIt() {
-    assertThat(CONTROLLER_TIMEOUT_NANOS).isLessThan(FOLLOWER_TIMEOUT_NANOS);
+    assertThat(CONTROLLER_TIMEOUT_NANOS).isLessThan(REPLICA_FEED_TIMEOUT_NANOS);
   }
 
   @Test
   void controllerThatIsAskedInTurnSurvivesOneLostRequest() {
     long controllerCount = 3;
-    assertThat(FOLLOWER_TIMEOUT_NANOS).isGreaterThan(2 * controllerCount * KEEPALIVE_PERIOD_NANOS);
+    assertThat(REPLICA_FEED_TIMEOUT_NANOS)
+        .isGreaterThan(2 * controllerCount * KEEPALIVE_PERIOD_NANOS);
   }
 
   @Test

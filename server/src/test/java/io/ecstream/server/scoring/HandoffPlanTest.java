@@ -99,7 +99,7 @@ class HandoffPlanTest {
       autoSink.commitBatch(FIRST_HOLDER);
     }
     Dispatch small = autoSink.dispatchCommitted();
-    autoSink.commitBatch(SECOND_HOLDER).getRecordBuilder().setPayloadBytes(4 << 20);
+    autoSink.commitBatch(SECOND_HOLDER).getRecordBuilder().setPayloadBytes(40 << 20);
     Dispatch large = autoSink.dispatchCommitted();
     assertThat(small.trainer()).isEqualTo(Trainer.TRAINER_SINK);
     assertThat(large.trainer()).isEqualTo(Trainer.TRAINER_HOLDER);

@@ -10,9 +10,9 @@ import io.ecstream.config.Settings;
 import io.ecstream.core.plan.Plan;
 import io.ecstream.protocol.v1.PackedEvents;
 import io.ecstream.protocol.v1.ResultBatch;
-import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.metadata.JobCatalog;
 import io.ecstream.server.metadata.MetadataState;
+import io.ecstream.server.metadata.order.BatchOrder;
 import io.ecstream.server.runtime.PeerMonitor;
 import io.ecstream.server.runtime.RecordingNetwork;
 import io.ecstream.server.simulation.Scenario;
@@ -87,6 +87,7 @@ final class ScriptedPipeline {
             pairs,
             _ -> true,
             model -> model,
+            (_, _, _, _) -> {},
             Checkpoint.getDefaultInstance());
   }
 
@@ -157,6 +158,10 @@ final class ScriptedPipeline {
             .build(),
         process.getNanoTime());
     finishedCount = batch;
+  }
+
+  boolean hasReadyInput() {
+    return pipeline.hasReadyInput();
   }
 
   SinkProgress describeWindow() {

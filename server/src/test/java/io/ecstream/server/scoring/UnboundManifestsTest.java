@@ -3,8 +3,8 @@ package io.ecstream.server.scoring;
 import static io.ecstream.server.runtime.Timeouts.PIECE_TIMEOUT_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.metadata.MetadataState;
+import io.ecstream.server.metadata.order.BatchOrder;
 import io.ecstream.server.wire.EarlyBinding;
 import io.ecstream.server.wire.Manifest;
 import io.ecstream.server.wire.Manifests;

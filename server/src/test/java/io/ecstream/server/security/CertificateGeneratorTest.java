@@ -9,7 +9,7 @@ import io.ecstream.config.ConfigException;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.certificates.CertificateGenerator;
 import io.ecstream.config.certificates.Identity;
-import io.ecstream.config.certificates.TlsFiles;
+import io.ecstream.config.certificates.IdentityFiles;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -142,7 +142,7 @@ class CertificateGeneratorTest {
 
   @Test
   void aMissingFileIsNamed() {
-    assertThatThrownBy(() -> new NodeCertificates(TlsFiles.locate(directory, "sink-0")))
+    assertThatThrownBy(() -> new NodeCertificates(IdentityFiles.locate(directory, "sink-0")))
         .isInstanceOf(ConfigException.class)
         .hasMessageContaining("cannot read " + directory.resolve("sink-0.pem"));
   }

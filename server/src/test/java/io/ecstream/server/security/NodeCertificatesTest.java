@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ecstream.config.ConfigException;
 import io.ecstream.config.certificates.CertificateGenerator;
 import io.ecstream.config.certificates.Credential;
-import io.ecstream.config.certificates.TlsFiles;
+import io.ecstream.config.certificates.IdentityFiles;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.handler.ssl.SslContext;
@@ -38,7 +38,7 @@ class NodeCertificatesTest {
   @BeforeEach
   void loadCertificates() {
     writeCertificates(directory);
-    certificates = new NodeCertificates(TlsFiles.locate(directory, "sink-0"));
+    certificates = new NodeCertificates(IdentityFiles.locate(directory, "sink-0"));
     certificates.registerMeters(registry);
     context = certificates.addContext(TlsContexts::createServerContext);
   }
@@ -88,7 +88,7 @@ class NodeCertificatesTest {
     certificates.reloadFiles();
 
     assertThat(context.get()).isNotSameAs(first);
-    assertThat(TlsMaterial.read(TlsFiles.locate(directory, "sink-0")).getAuthority())
+    assertThat(TlsMaterial.read(IdentityFiles.locate(directory, "sink-0")).getAuthority())
         .isEqualTo(Credential.readCertificates(other.resolve("ca.pem")).getFirst());
   }
 
@@ -96,7 +96,7 @@ class NodeCertificatesTest {
   void namesTheCommandThatDecryptsAKey() throws Exception {
     runOpenssl("ec -in client.key -aes128 -passout pass:secret -out sink-0.key");
 
-    assertThatThrownBy(() -> new NodeCertificates(TlsFiles.locate(directory, "sink-0")))
+    assertThatThrownBy(() -> new NodeCertificates(IdentityFiles.locate(directory, "sink-0")))
         .isInstanceOf(ConfigException.class)
         .hasMessageContaining("'openssl pkey -in FILE' decrypts");
   }

@@ -66,12 +66,16 @@ final class AutoPlanTest {
     cluster.getAllNodes().forEach(SimulatedNode::start);
     waitUntil("the first result is delivered", () -> subscriber.getDurableOffset() > 0);
 
-    awaitUpdates("sink-0", "coded", 5);
+    String idlePlan = sourceCount > 2 ? "lookahead" : "coded";
+    awaitUpdates("sink-0", idlePlan, 5);
     timing.startChecking();
 
+    // Three sources leave lookahead only above 62 MB/s of labelled rows.
+    int producerCount = sourceCount > 2 ? 20 : 8;
     List<ModelProducer> producers =
-        IntStream.range(0, 8).mapToObj(index -> startProducer("fast-" + index, 4_000_000)).toList();
-    // Two sources hold every run, so they need no lookahead.
+        IntStream.range(0, producerCount)
+            .mapToObj(index -> startProducer("fast-" + index, 4_000_000))
+            .toList();
     if (sourceCount > 2) {
       awaitUpdates("sink-0", "lookahead", 5);
     }
@@ -84,7 +88,7 @@ final class AutoPlanTest {
     timing.finishChecking();
 
     producers.forEach(ModelProducer::stopGenerating);
-    awaitUpdates("sink-1", "coded", 1);
+    awaitUpdates("sink-1", idlePlan, 1);
     slowProducer.stopGenerating();
     waitUntil(
         "every result is delivered",

@@ -14,8 +14,8 @@ import io.ecstream.protocol.v1.FreezeModelRequest;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.protocol.v1.UpdateJobRequest;
 import io.ecstream.server.admin.ChangeRequests;
-import io.ecstream.server.metadata.BatchOrder;
-import io.ecstream.server.metadata.SinkPairTable;
+import io.ecstream.server.metadata.members.SinkPairTable;
+import io.ecstream.server.metadata.order.BatchOrder;
 import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.runtime.Responder;
 import io.ecstream.server.sink.SinkRole;
@@ -174,6 +174,27 @@ final class EarlyDispatchTest implements ModelProducer.Listener {
     assertThat(countEarlyBatches("used")).as("early dispatches in an outage").isEqualTo(earlyCount);
     filterMessages(role, UnaryOperator.identity());
     waitUntil("early dispatches", () -> countEarlyBatches("used") > earlyCount);
+    verifyCommittedResults();
+  }
+
+  @Test
+  void aSmallCongestionWindowDoesNotStopEarlyDispatchesWithoutABacklog() {
+    filterMessages(
+        NodeRole.SOURCE,
+        message ->
+            message.hasSinkProgress()
+                ? message.toBuilder()
+                    .setSinkProgress(message.getSinkProgress().toBuilder().setWindowBatches(1))
+                    .build()
+                : message);
+    runForMillis(50);
+    double earlyCount = countEarlyBatches("used");
+    long startBatch = getOrder().getNextBatch();
+
+    runForMillis(600);
+
+    assertThat(countEarlyBatches("used") - earlyCount)
+        .isGreaterThan(0.95 * (double) (getOrder().getNextBatch() - startBatch));
     verifyCommittedResults();
   }
 

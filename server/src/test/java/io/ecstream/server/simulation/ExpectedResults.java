@@ -46,6 +46,9 @@ final class ExpectedResults {
   /** The models with hashed weights that may be imported, by their bytes, which lack the table. */
   private final Map<ByteString, Model> importsByBytes = new HashMap<>();
 
+  /** The events that the first read of each offset has returned. */
+  private final Map<Long, EventColumns> readEventsByOffset = new HashMap<>();
+
   private long endOffset;
   private int changeCount;
 
@@ -102,6 +105,13 @@ final class ExpectedResults {
     return other;
   }
 
+  /** Returns the results of the same order if the first job is {@code job}. */
+  ExpectedResults recomputeWithJob(Job job) {
+    ExpectedResults other = new ExpectedResults(job);
+    steps.forEach(step -> step.accept(other, false));
+    return other;
+  }
+
   void addImportCandidate(Model model) {
     importsByBytes.put(ByteString.copyFrom(model.toBytes()), model);
   }
@@ -112,6 +122,11 @@ final class ExpectedResults {
       case CHANGE_KIND_JOB_UPDATE -> {
         jobs.add(job);
         run.updateJob(job);
+        jobsByFirstVersion.put(run.getModel().getVersion(), job);
+      }
+      case CHANGE_KIND_PROMOTION -> {
+        jobs.add(job);
+        run.promoteModel(Objects.requireNonNull(importsByBytes.get(entry.getRestoredModel())), job);
         jobsByFirstVersion.put(run.getModel().getVersion(), job);
       }
       case CHANGE_KIND_ROLLBACK -> {
@@ -192,8 +207,13 @@ final class ExpectedResults {
             "offset %d is in micro-batch %d, not %d"
                 .formatted(offset, actual.getBatch(), expected.getBatch()));
     Invariant.RESULTS_MATCH_EVENTS.requireCondition(
-        actual.getEvents().equals(expected.getEvents()),
+        clearDefaultColumns(actual.getEvents()).equals(clearDefaultColumns(expected.getEvents())),
         () -> "the results at offset " + offset + " are of other events");
+    Invariant.RESULTS_MATCH_EVENTS.requireCondition(
+        readEventsByOffset
+            .computeIfAbsent(offset, _ -> actual.getEvents())
+            .equals(actual.getEvents()),
+        () -> "two reads of offset " + offset + " have returned different bytes");
     Invariant.MODEL_VERSION_IS_EXACT.requireCondition(
         actual.getModelVersion() == expected.getModelVersion(),
         () ->
@@ -202,6 +222,25 @@ final class ExpectedResults {
     Invariant.PREDICTIONS_ARE_EXACT.requireCondition(
         actual.getPredictions().equals(expected.getPredictions()),
         () -> "the predictions at offset " + offset + " differ from the reference run");
+  }
+
+  /**
+   * The protocol allows an optional column to be empty if it has only defaults. A micro-batch keeps
+   * such a column if its segment also had a rejected request with values in it.
+   */
+  private static EventColumns clearDefaultColumns(EventColumns events) {
+    EventColumns.Builder builder = events.toBuilder();
+    int eventCount = Columns.countEvents(events);
+    double[] served = LittleEndian.decodeDoubles(Columns.viewColumn(events.getServedPredictions()));
+    if (served.length == eventCount && Arrays.stream(served).allMatch(Double::isNaN)) {
+      builder.clearServedPredictions();
+    }
+    if (events
+        .getTextIdLengths()
+        .equals(ByteString.copyFrom(new byte[eventCount * Character.BYTES]))) {
+      builder.clearTextIdLengths();
+    }
+    return builder.build();
   }
 
   /** Checks an export that was requested when {@code committedBatchCount} entries existed. */

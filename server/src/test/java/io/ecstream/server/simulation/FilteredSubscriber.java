@@ -8,7 +8,7 @@ import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.StreamFilter;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.Subscription;
-import io.ecstream.server.metadata.SubscriptionState;
+import io.ecstream.server.metadata.subscriptions.SubscriptionState;
 import io.ecstream.server.sink.ClientConnection;
 import io.ecstream.server.sink.SinkRole;
 import io.ecstream.verify.check.Invariant;

@@ -9,7 +9,7 @@ import io.ecstream.protocol.v1.ExportModelRequest;
 import io.ecstream.protocol.v1.ExportModelResponse;
 import io.ecstream.protocol.v1.SkipLostEventsRequest;
 import io.ecstream.protocol.v1.SkipLostEventsResponse;
-import io.ecstream.server.metadata.TableRegistry;
+import io.ecstream.server.metadata.models.TableRegistry;
 import io.ecstream.server.runtime.Responder;
 import io.ecstream.server.sink.SinkRole;
 import io.ecstream.server.wire.TableState;

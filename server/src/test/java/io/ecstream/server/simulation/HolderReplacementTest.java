@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
-import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.metadata.order.BatchOrder;
 import io.ecstream.server.wire.RecordReference;
 import java.util.List;
 import java.util.stream.LongStream;

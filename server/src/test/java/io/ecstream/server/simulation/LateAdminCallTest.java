@@ -8,7 +8,7 @@ import io.ecstream.protocol.v1.DeleteProducerRequest;
 import io.ecstream.protocol.v1.DeleteProducerResponse;
 import io.ecstream.protocol.v1.MemberList;
 import io.ecstream.protocol.v1.ProducerDescription;
-import io.ecstream.server.metadata.MemberTable;
+import io.ecstream.server.metadata.members.MemberTable;
 import io.ecstream.server.sink.SinkRole;
 import io.grpc.Status;
 import java.util.ArrayList;

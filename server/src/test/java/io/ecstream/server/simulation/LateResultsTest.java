@@ -66,7 +66,6 @@ final class LateResultsTest {
 
   /** The slowdown stands for code that is not compiled yet. */
   @Test
-  @ExpectedFailure("results are later than 200 ms while added nodes are slow")
   void resultsAreOnTimeWhileAddedSinksAreSlow() {
     assertResultsAreOnTimeWhileSinksJoin(40);
   }

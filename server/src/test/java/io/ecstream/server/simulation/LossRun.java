@@ -6,7 +6,7 @@ import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.config.Settings;
 import io.ecstream.core.plan.Plan;
-import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.metadata.order.BatchOrder;
 import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.runtime.Responder;
 import io.ecstream.server.sink.SinkRole;

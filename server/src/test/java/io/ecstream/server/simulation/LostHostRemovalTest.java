@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
-import io.ecstream.server.metadata.MemberTable;
+import io.ecstream.server.metadata.members.MemberTable;
 import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.wire.Command;
 import io.ecstream.server.wire.NodeMessage;

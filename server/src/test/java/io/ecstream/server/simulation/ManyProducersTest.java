@@ -42,6 +42,7 @@ final class ManyProducersTest implements ModelProducer.Listener {
       producers.getLast().setRequestListener(_ -> requestCount++);
     }
     cluster.scheduler.runFor(Duration.ofMillis(500));
+    producers.forEach(ModelProducer::takeMaxCommitDelay);
   }
 
   @Test
@@ -57,7 +58,7 @@ final class ManyProducersTest implements ModelProducer.Listener {
     cluster.scheduler.runFor(Duration.ofMillis(300));
 
     assertCompleteOutput();
-    assertThat(maxAnswerNanos).isBetween(1L, 200_000_000L);
+    assertTimelyAnswers();
   }
 
   @Test
@@ -88,7 +89,18 @@ final class ManyProducersTest implements ModelProducer.Listener {
     cluster.scheduler.runFor(Duration.ofSeconds(1));
 
     assertCompleteOutput();
+    assertTimelyAnswers();
+  }
+
+  /** An answer is timed from its attempt, and a commit from its request's submission. */
+  private void assertTimelyAnswers() {
     assertThat(maxAnswerNanos).isBetween(1L, 200_000_000L);
+    assertThat(
+            producers.stream()
+                .mapToLong(producer -> producer.takeMaxCommitDelay().toNanos())
+                .max()
+                .orElseThrow())
+        .isBetween(1L, 200_000_000L);
   }
 
   private void assertCompleteOutput() {

@@ -105,22 +105,24 @@ final class MemberAdministrator implements Administrator {
 
   private void submitRequest(ChangeMembersRequest request) {
     pendingRequests.add(request);
-    sendRequest(request);
+    sendRequest(request, cluster.pickNode(NodeRole.SINK));
   }
 
-  private void sendRequest(ChangeMembersRequest request) {
+  /** A sink that is not a member yet does not answer, so each retry goes to the next one. */
+  private void sendRequest(ChangeMembersRequest request, SimulatedNode sink) {
     if (!pendingRequests.contains(request)) {
       return;
     }
     ClientCall<MemberList> call =
         new ClientCall<>(
             cluster,
-            cluster.pickNode(NodeRole.SINK),
+            sink,
             _ -> pendingRequests.remove(request),
             status -> handleFailure(request, status));
     call.sendToServer(
         SinkRole.class, role -> role.getMemberRequests().changeMembers(request, call));
-    cluster.scheduler.schedule(RETRY_INTERVAL_NANOS, () -> sendRequest(request));
+    cluster.scheduler.schedule(
+        RETRY_INTERVAL_NANOS, () -> sendRequest(request, cluster.getNextNode(sink)));
   }
 
   private void handleFailure(ChangeMembersRequest request, Status status) {

@@ -8,8 +8,11 @@ import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.server.source.SourceRole;
 import io.ecstream.verify.check.Invariant;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -43,12 +46,15 @@ final class ModelProducer {
   private final Listener listener;
   private final long meanRequestGapNanos;
 
+  /** When each uncommitted request was submitted, oldest first. */
+  private final Queue<Long> submissionTimesNanos = new ArrayDeque<>();
+
+  private long maxCommitDelayNanos;
   private final OpenProducerRequest.Builder openRequest;
   private SimulatedNode source;
   private @Nullable ProduceCalls calls;
   private Consumer<SubmittedRequest> requestListener = _ -> {};
   private int windowRequestCount = 16;
-  private int pendingCount;
   private long epoch;
   private int jobEpoch;
   private long nextSequence;
@@ -107,8 +113,15 @@ final class ModelProducer {
     }
   }
 
+  /** Returns the longest time from submission to acknowledgement since the previous call. */
+  Duration takeMaxCommitDelay() {
+    Duration delay = Duration.ofNanos(maxCommitDelayNanos);
+    maxCommitDelayNanos = 0;
+    return delay;
+  }
+
   boolean isFinished() {
-    return isStopped || (epoch != 0 && pendingCount == 0);
+    return isStopped || (epoch != 0 && submissionTimesNanos.isEmpty());
   }
 
   private void openProducer() {
@@ -146,29 +159,34 @@ final class ModelProducer {
     if (isStopped || !isGenerating) {
       return;
     }
-    if (pendingCount < windowRequestCount) {
-      ProduceRequest message =
-          ProduceRequest.newBuilder()
-              .setProducerId(producerId)
-              .setEpoch(epoch)
-              .setOwnerToken(openRequest.getOwnerToken())
-              .setFirstSequence(nextSequence)
-              .setJobEpoch(jobEpoch)
-              .setEvents(
-                  jobEpoch == 0
-                      ? generator.createEvents()
-                      : generator.createEventsForJob(
-                          cluster.history.getExpectedResults().getJobs().get(jobEpoch)))
-              .build();
-      SubmittedRequest request =
-          new SubmittedRequest(message, cluster.history.getLastAcknowledgedBatch());
-      requestListener.accept(request);
-      pendingCount++;
-      nextSequence = request.getEndSequence();
-      Objects.requireNonNull(calls).addRequest(request);
+    if (submissionTimesNanos.size() < windowRequestCount) {
+      submitRequest();
     }
     cluster.scheduler.schedule(
         cluster.random.nextLong(2 * meanRequestGapNanos), this::generateRequests);
+  }
+
+  /** Submits one request now. The producer must be open. */
+  void submitRequest() {
+    ProduceRequest message =
+        ProduceRequest.newBuilder()
+            .setProducerId(producerId)
+            .setEpoch(epoch)
+            .setOwnerToken(openRequest.getOwnerToken())
+            .setFirstSequence(nextSequence)
+            .setJobEpoch(jobEpoch)
+            .setEvents(
+                jobEpoch == 0
+                    ? generator.createEvents()
+                    : generator.createEventsForJob(
+                        cluster.history.getExpectedResults().getJobs().get(jobEpoch)))
+            .build();
+    SubmittedRequest request =
+        new SubmittedRequest(message, cluster.history.getLastAcknowledgedBatch());
+    requestListener.accept(request);
+    submissionTimesNanos.add(cluster.scheduler.getNowNanos());
+    nextSequence = request.getEndSequence();
+    Objects.requireNonNull(calls).addRequest(request);
   }
 
   private void handleTick() {
@@ -183,7 +201,10 @@ final class ModelProducer {
     @Override
     public void onCommitted(List<SubmittedRequest> requests) {
       for (SubmittedRequest request : requests) {
-        pendingCount--;
+        maxCommitDelayNanos =
+            Math.max(
+                maxCommitDelayNanos,
+                cluster.scheduler.getNowNanos() - submissionTimesNanos.remove());
         cluster.history.recordAcknowledgement(request);
         listener.recordAcknowledgement(producerId);
       }

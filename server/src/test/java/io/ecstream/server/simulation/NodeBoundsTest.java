@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.ecstream.config.NodeRole;
 import io.ecstream.server.consensus.FormattedDisks;
-import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.metadata.order.BatchOrder;
 import io.ecstream.server.source.SourceListener;
 import io.ecstream.server.source.SourceRole;
 import io.ecstream.server.wire.DispatchRequest;

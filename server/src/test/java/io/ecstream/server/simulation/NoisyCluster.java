@@ -95,6 +95,21 @@ final class NoisyCluster {
     return faults;
   }
 
+  /** Delays each worker task of the nodes whose ids match {@code idPattern} by {@code delay}. */
+  void delayWorkers(String idPattern, Duration delay) {
+    for (SimulatedNode node : listNodes(idPattern)) {
+      node.findInstance().orElseThrow().process().setWorkerDelayNanos(delay.toNanos());
+    }
+  }
+
+  /** Pauses the nodes whose ids match {@code idPattern}, runs for {@code duration}, and resumes. */
+  void pauseNodes(String idPattern, Duration duration) {
+    List<Fault> pauses =
+        listNodes(idPattern).stream().map(new NodeFaults(cluster)::pauseNode).toList();
+    cluster.scheduler.runFor(duration);
+    pauses.forEach(pause -> pause.repair().run());
+  }
+
   Figures measureInterval(Duration duration) {
     latenciesNanos.clear();
     batchCountsBySource.clear();

@@ -187,8 +187,9 @@ final class ProduceCalls implements RequestSender.Transport<SubmittedRequest> {
     private void checkAnswer(ProduceResponse response) {
       SentRequest sent = Objects.requireNonNull(sentRequests.remove(response.getFirstSequence()));
       boolean isCommitted = response.getStatus() == ProduceResponse.Status.STATUS_COMMITTED;
+      // A late duplicate at the active source delays only the requests that follow it.
       if (response.getFirstSequence() >= acknowledgedSequence
-          || sourceIndex == sender.getActiveSourceIndex()) {
+          || (sourceIndex == sender.getActiveSourceIndex() && sender.hasRequests())) {
         listener.recordLatency(
             getNowNanos() - (isCommitted ? sent.readyNanos() : sent.sentNanos()));
       }

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.ecstream.config.NodeRole;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.ResultBatch;
-import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.metadata.order.BatchOrder;
 import io.ecstream.server.runtime.Checksums;
 import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.simulation.SimulatedNode.ResultId;

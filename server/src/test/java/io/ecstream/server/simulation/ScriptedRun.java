@@ -9,7 +9,7 @@ import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Loss;
 import io.ecstream.core.model.OptimizerSettings;
-import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.metadata.order.BatchOrder;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;

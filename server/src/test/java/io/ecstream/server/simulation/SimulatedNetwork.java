@@ -72,6 +72,8 @@ public final class SimulatedNetwork {
   private BiPredicate<String, String> stallingRoute = (_, _) -> false;
   private double stallProbability;
   private long propagationDelayNanos;
+  private BiPredicate<String, String> delayedRoute = (_, _) -> false;
+  private long routeDelayNanos;
   private Conditions conditions = Conditions.HEALTHY;
 
   public SimulatedNetwork(Scheduler scheduler, RandomGenerator random) {
@@ -134,6 +136,12 @@ public final class SimulatedNetwork {
   /** Adds {@code delayNanos} to the latency of every message, including those of clients. */
   void setPropagationDelayNanos(long delayNanos) {
     propagationDelayNanos = delayNanos;
+  }
+
+  /** Adds {@code delayNanos} to the latency of the messages between nodes on {@code route}. */
+  void setRouteDelay(BiPredicate<String, String> route, long delayNanos) {
+    delayedRoute = route;
+    routeDelayNanos = delayNanos;
   }
 
   /** Makes {@code send} return false for the next message of {@code kind}, as a full queue does. */
@@ -223,6 +231,7 @@ public final class SimulatedNetwork {
     }
     scheduler.schedule(
         drawLatencyNanos()
+            + (delayedRoute.test(senderId, receiverId) ? routeDelayNanos : 0)
             + drawQueueingNanos(senderId, message)
             + drawStallNanos(senderId, receiverId),
         () -> {

@@ -47,6 +47,7 @@ public final class SimulatedProcess implements Environment {
   private boolean isAlive = true;
   private int slowdownFactor = 1;
   private long diskDelayNanos;
+  private long workerDelayNanos;
   private long wallClockErrorMillis;
   private long maxResultIndexBytes = 1 << 30;
   private long maxQueueBytes = Scenario.UNREACHED_QUEUE_BYTES;
@@ -110,6 +111,11 @@ public final class SimulatedProcess implements Environment {
     this.diskDelayNanos = diskDelayNanos;
   }
 
+  /** Adds {@code workerDelayNanos} to the duration of each worker task. */
+  void setWorkerDelayNanos(long workerDelayNanos) {
+    this.workerDelayNanos = workerDelayNanos;
+  }
+
   void setMaxResultIndexBytes(long maxResultIndexBytes) {
     this.maxResultIndexBytes = maxResultIndexBytes;
   }
@@ -169,7 +175,7 @@ public final class SimulatedProcess implements Environment {
   @Override
   public <T> void compute(Supplier<T> task, Consumer<T> completion) {
     scheduler.schedule(
-        drawDuration(MAX_COMPUTE_NANOS),
+        drawDuration(MAX_COMPUTE_NANOS) + workerDelayNanos,
         () -> execute(() -> completeLater(task.get(), completion, MAX_COMPUTE_NANOS)));
   }
 

@@ -1,7 +1,7 @@
 package io.ecstream.server.simulation;
 
 import io.ecstream.config.NodeRole;
-import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.metadata.order.BatchOrder;
 import io.ecstream.server.simulation.Scenario.Kind;
 import io.ecstream.verify.check.Invariant;
 import java.time.Duration;

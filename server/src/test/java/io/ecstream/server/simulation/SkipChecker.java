@@ -8,7 +8,7 @@ import io.ecstream.protocol.v1.OffsetRange;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.SkipLostEventsRequest;
 import io.ecstream.protocol.v1.SkipLostEventsResponse;
-import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.metadata.order.BatchOrder;
 import io.ecstream.server.wire.EntrySkip;
 import io.ecstream.server.wire.OrderedBatch;
 import java.util.ArrayList;

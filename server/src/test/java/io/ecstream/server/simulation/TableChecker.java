@@ -3,7 +3,7 @@ package io.ecstream.server.simulation;
 import com.google.common.collect.Sets;
 import io.ecstream.config.NodeRole;
 import io.ecstream.server.metadata.MetadataState;
-import io.ecstream.server.metadata.TableRegistry;
+import io.ecstream.server.metadata.models.TableRegistry;
 import io.ecstream.server.wire.TableState;
 import io.ecstream.verify.check.Invariant;
 import java.util.Set;

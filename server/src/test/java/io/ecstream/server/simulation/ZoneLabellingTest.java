@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
-import io.ecstream.server.metadata.MemberTable;
+import io.ecstream.server.metadata.members.MemberTable;
 import io.ecstream.server.wire.Witness;
 import java.util.List;
 import java.util.Map;

@@ -41,12 +41,12 @@ final class CreditWindowTest {
   }
 
   @Test
-  void theQueueOfAFloodGrowsWithTheSourcesUpTo200Millis() {
+  void theQueueOfAFloodGrowsWithTheSourcesUpTo180Millis() {
     window.setSourceCount(16);
     runFor(3000);
 
     assertThat(runFor(10_000)).isEqualTo(10_000 * capacityPerMilli);
-    assertThat(maxUnscoredCount).isBetween(180 * capacityPerMilli, 210 * capacityPerMilli);
+    assertThat(maxUnscoredCount).isBetween(160 * capacityPerMilli, 190 * capacityPerMilli);
   }
 
   @Test
@@ -105,6 +105,19 @@ final class CreditWindowTest {
     window.poll(missedEndOffset, missedEndOffset, resumeNanos + 2_000_000);
 
     assertThat(window.getCreditEndOffset() - missedEndOffset).isLessThan(110 * capacityPerMilli);
+  }
+
+  @Test
+  void theWindowKeepsItsSizeWhileTheOrderIsStale() {
+    offeredPerMilli = 800;
+    runFor(3000);
+    offeredPerMilli = 0;
+    window.setOrderStale(true);
+    runFor(3000);
+    window.setOrderStale(false);
+    runFor(1);
+
+    assertThat(window.getCreditEndOffset() - scoredOffset).isBetween(75 * 800L, 85 * 800L);
   }
 
   @Test

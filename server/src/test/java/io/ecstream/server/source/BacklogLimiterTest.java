@@ -3,8 +3,8 @@ package io.ecstream.server.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.metadata.MetadataState;
+import io.ecstream.server.metadata.order.BatchOrder;
 import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.ProducerCharge;

@@ -1,6 +1,7 @@
 package io.ecstream.server.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -24,7 +25,7 @@ final class CreditBalanceTest {
       sources.recordRun("source-" + index, 100, 0, 0);
     }
 
-    assertThat(takeEventsFor(60)).isBetween(UNUSED_COUNT / 4 - 5, UNUSED_COUNT / 4 + 5);
+    assertShare(UNUSED_COUNT / 4);
   }
 
   @Test
@@ -33,7 +34,7 @@ final class CreditBalanceTest {
       sources.recordRun("source-" + index, index == 0 ? 300 : 100, 0, 0);
     }
 
-    assertThat(takeEventsFor(60)).isBetween(UNUSED_COUNT / 2 - 5, UNUSED_COUNT / 2 + 5);
+    assertShare(UNUSED_COUNT / 2);
   }
 
   @Test
@@ -42,7 +43,7 @@ final class CreditBalanceTest {
       sources.recordRun("source-" + index, index == 0 ? 1 : 1000, 0, 0);
     }
 
-    assertThat(takeEventsFor(60)).isBetween(UNUSED_COUNT / 3 - 5, UNUSED_COUNT / 3 + 5);
+    assertShare(UNUSED_COUNT / 3);
   }
 
   @Test
@@ -50,7 +51,7 @@ final class CreditBalanceTest {
     sources.recordRun("source-0", 100, 3, 0);
     sources.recordRun("source-1", 100, 1, 0);
 
-    assertThat(takeEventsFor(60)).isBetween(UNUSED_COUNT * 3 / 4 - 5, UNUSED_COUNT * 3 / 4 + 5);
+    assertShare(UNUSED_COUNT * 3 / 4);
   }
 
   @Test
@@ -59,18 +60,65 @@ final class CreditBalanceTest {
     nowNanos = 5_000_000_000L;
     sources.recordRun("source-0", 100, 0, nowNanos);
 
-    assertThat(takeEventsFor(1)).isEqualTo(UNUSED_COUNT);
+    assertThat(takeEventsFor(1, true)).isEqualTo(UNUSED_COUNT);
   }
 
   @Test
   void aSourceWithoutSyncsSlowsDownAndDoesNotReportThrottling() {
-    takeEventsFor(100);
+    takeEventsFor(100, false);
 
-    assertThat(takeEventsFor(60)).isBetween(1, UNUSED_COUNT / 3);
-    assertThat(credit.isLimitedBySyncs()).isTrue();
+    assertThat(takeEventsFor(60, false)).isBetween(1, UNUSED_COUNT / 3);
+    assertThat(credit.tryReportThrottling(nowNanos)).isFalse();
   }
 
-  private int takeEventsFor(int durationMillis) {
+  @Test
+  void aQueueOfUnsyncedEventsDoesNotRaiseItsOwnLimit() {
+    assertThat(takeEventsFor(2000, false)).isBetween(UNUSED_COUNT - 5, UNUSED_COUNT + 1);
+  }
+
+  @Test
+  void theEventsOfTheBaseLatencyDoNotCountAsAQueue() {
+    credit.setBaseLatency(500_000_000);
+    takeEventsFor(500, true);
+
+    assertThat(takeEventsFor(120, false)).isGreaterThan(2 * UNUSED_COUNT);
+    assertThat(credit.tryReportThrottling(nowNanos)).isTrue();
+  }
+
+  @Test
+  void aSourceWhoseSyncsStopUnderASteadyLoadDoesNotReportThrottling() {
+    takeEventsFor(1000, true);
+    takeEventsFor(20, false);
+
+    advanceWithoutSyncs(20);
+
+    assertThat(credit.tryReportThrottling(nowNanos)).isFalse();
+  }
+
+  @Test
+  void throttlingThatHasBegunWithTheSyncsOnTimeContinuesWhileTheyAreOverdue() {
+    takeEventsFor(1000, true);
+    takeEventsFor(20, false);
+    assertThat(credit.tryReportThrottling(nowNanos)).isTrue();
+
+    advanceWithoutSyncs(20);
+    assertThat(credit.tryReportThrottling(nowNanos)).isTrue();
+
+    advanceWithoutSyncs(1000);
+    assertThat(credit.tryReportThrottling(nowNanos)).isFalse();
+  }
+
+  private void advanceWithoutSyncs(int durationMillis) {
+    nowNanos += durationMillis * 1_000_000L;
+    credit.updateMeans(nowNanos);
+  }
+
+  /** The lookahead adds 4% in the first refill period. */
+  private void assertShare(int expectedCount) {
+    assertThat(takeEventsFor(60, true) / 1.04).isCloseTo(expectedCount, within(5.0));
+  }
+
+  private int takeEventsFor(int durationMillis, boolean syncsAtOnce) {
     int takenCount = 0;
     for (int step = 0; step < durationMillis; step++) {
       nowNanos += 1_000_000;
@@ -79,6 +127,7 @@ final class CreditBalanceTest {
       credit.refillBalance(0, nowNanos);
       while (credit.tryTakeEvents(1, false)) {
         takenCount++;
+        credit.recordSync(syncsAtOnce ? 1 : 0);
       }
     }
     return takenCount;

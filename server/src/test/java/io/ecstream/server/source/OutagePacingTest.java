@@ -2,7 +2,7 @@ package io.ecstream.server.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.metadata.command.LimitSets;
 import java.time.Duration;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -12,7 +12,7 @@ final class OutagePacingTest {
   @ValueSource(ints = {1, 2, 16})
   void theSpansLastFor18MinutesHoweverShortTheUsualIntervalIs(int sourceCount) {
     long elapsedNanos = 0;
-    for (int count = 0; count < BatchOrder.MAX_RETAINED_SPANS * 3 / 4; count += sourceCount) {
+    for (int count = 0; count < LimitSets.MAX_RETAINED_SPANS * 3 / 4; count += sourceCount) {
       elapsedNanos += OutagePacing.computeMinIntervalNanos(count, sourceCount);
     }
 

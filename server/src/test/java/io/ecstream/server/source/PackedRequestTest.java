@@ -57,7 +57,7 @@ class PackedRequestTest {
 
   @Test
   void chargesTheBacklogForTheUnpackedResults() {
-    PreparedRequest prepared = prepareEvents(VALID_EVENTS);
+    ValidatedRequest prepared = prepareEvents(VALID_EVENTS);
 
     assertThat(prepared.rejection()).isNull();
     assertThat(prepared.range().getLabelledCount()).isEqualTo(500);
@@ -71,7 +71,7 @@ class PackedRequestTest {
     PackedEvents events =
         replaceColumn(column, parseHex("00 02 0010 0100 ffff 73" + "ff".repeat(65_535) + "0000"));
 
-    PreparedRequest prepared = prepareEvents(events);
+    ValidatedRequest prepared = prepareEvents(events);
 
     PackedEvents stored = prepared.events().toSegment().events();
     assertThat(stored.getSerializedSize()).isLessThan(prepared.range().getResultBytes());
@@ -151,7 +151,7 @@ class PackedRequestTest {
       byte[] column = ((ByteString) VALID_EVENTS.getField(field)).toByteArray();
       column[random.nextInt(column.length)] = (byte) random.nextInt(1 << random.nextInt(9));
       PackedEvents events = replaceColumn(field.getName(), ByteString.copyFrom(column));
-      PreparedRequest prepared = prepareEvents(events);
+      ValidatedRequest prepared = prepareEvents(events);
       EventColumns unpacked;
       try {
         unpacked = EventPacker.unpackEvents(events, 2, 1 << 20);
@@ -159,7 +159,7 @@ class PackedRequestTest {
         assertThat(prepared.rejection()).isNotNull();
         continue;
       }
-      PreparedRequest expected =
+      ValidatedRequest expected =
           preparer.prepareRequest(createRequest().setEvents(unpacked).build());
       assertThat(prepared.rejection()).isEqualTo(expected.rejection());
       assertThat(prepared.range()).isEqualTo(expected.range());
@@ -188,7 +188,7 @@ class PackedRequestTest {
     assertThat(rejection.getMessage()).contains(expectedMessage);
   }
 
-  private PreparedRequest prepareEvents(PackedEvents events) {
+  private ValidatedRequest prepareEvents(PackedEvents events) {
     return preparer.prepareRequest(createRequest().setPackedEvents(events).build());
   }
 

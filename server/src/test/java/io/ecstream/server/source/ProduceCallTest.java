@@ -6,7 +6,7 @@ import io.ecstream.protocol.v1.ActiveNodes;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.protocol.v1.SourceWeight;
 import io.ecstream.server.metadata.MetadataState;
-import io.ecstream.server.metadata.ProducerTable;
+import io.ecstream.server.metadata.producers.ProducerTable;
 import io.ecstream.server.wire.ProducerRange;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -31,6 +31,7 @@ final class RunBuilderTest {
           1, credit, request -> discardedProducerIds.contains(getProducerId(request)), 0);
   private final Map<String, ProduceCall> calls = new HashMap<>();
   private long nowNanos = SECOND_NANOS;
+  private int takenEventCount;
 
   @Test
   void closesARunAtOnceUnlessThePreviousOneIsRecent() {
@@ -129,7 +130,7 @@ final class RunBuilderTest {
     for (int elapsedMillis = pollMillis; elapsedMillis <= 600; elapsedMillis += pollMillis) {
       nowNanos += pollMillis * 1_000_000L;
       credit.recordCredit(600, nowNanos);
-      for (List<PendingRequest> run : takeAllRuns()) {
+      for (List<AdmittedRequest> run : takeAllRuns()) {
         runCount++;
         requestCount += run.size();
         credit.recordSync(10 * run.size());
@@ -219,7 +220,7 @@ final class RunBuilderTest {
   void runsFitALogRecordAndStopAtTheBoundOnUncommittedBytes() {
     addRequests("a", 20, 3 << 20, 0);
 
-    List<List<PendingRequest>> runs = takeAllRuns();
+    List<List<AdmittedRequest>> runs = takeAllRuns();
 
     assertThat(runs).allMatch(run -> run.size() * (3 << 20) < RecordLog.MAX_VALUE_BYTES);
     assertThat(runs.stream().mapToInt(List::size).sum()).isEqualTo(11);
@@ -233,18 +234,18 @@ final class RunBuilderTest {
   @Test
   void longStreamNamesDoNotOverflowALogRecord() {
     int resultBytes = 3000 * EventValidator.MAX_STREAM_BYTES;
-    PreparedRequest prepared =
-        new PreparedRequest(
+    ValidatedRequest prepared =
+        new ValidatedRequest(
             ProducerRange.newBuilder().setEventCount(3000).setResultBytes(resultBytes).build(),
             new Segment(PackedEvents.getDefaultInstance(), 0),
             null);
     ProduceCall call = new ProduceCall(new RecordingStream());
     int requestCount = 2 * RecordLog.MAX_VALUE_BYTES / resultBytes;
     for (int index = 0; index < requestCount; index++) {
-      builder.addRequest(new PendingRequest(call, prepared, 0, nowNanos, false));
+      builder.addRequest(new AdmittedRequest(call, prepared, 0, nowNanos, false));
     }
 
-    List<List<PendingRequest>> runs = takeAllRuns();
+    List<List<AdmittedRequest>> runs = takeAllRuns();
 
     assertThat(runs).allMatch(run -> run.size() * resultBytes < RecordLog.MAX_VALUE_BYTES);
     assertThat(runs.stream().mapToInt(List::size).sum()).isEqualTo(requestCount);
@@ -254,7 +255,7 @@ final class RunBuilderTest {
   void longCursorsDoNotOverflowACommand() {
     addRequests("a", 2000, 1, 4096);
 
-    List<List<PendingRequest>> runs = takeAllRuns();
+    List<List<AdmittedRequest>> runs = takeAllRuns();
 
     assertThat(runs).allMatch(run -> run.size() * 4096 < 2 << 20);
     assertThat(runs.stream().mapToInt(List::size).sum()).isEqualTo(2000);
@@ -271,16 +272,17 @@ final class RunBuilderTest {
         PackedEvents.newBuilder().setFeatures(ByteString.copyFrom(new byte[featureBytes])).build();
     ProduceCall call =
         calls.computeIfAbsent(producerId, _ -> new ProduceCall(new RecordingStream()));
-    PreparedRequest prepared = new PreparedRequest(range, new Segment(events, 0), null);
+    ValidatedRequest prepared = new ValidatedRequest(range, new Segment(events, 0), null);
     for (int index = 0; index < requestCount; index++) {
       builder.addRequest(
-          new PendingRequest(call, prepared, 0, nowNanos, producerId.equals("sparse")));
+          new AdmittedRequest(call, prepared, 0, nowNanos, producerId.equals("sparse")));
     }
   }
 
+  /** The earlier runs stay unsynced, so the credit covers them and {@code eventCount} more. */
   private List<String> takeRunWithCredit(int eventCount) {
     nowNanos += SECOND_NANOS;
-    credit.recordCredit(eventCount, nowNanos);
+    credit.recordCredit(takenEventCount + eventCount, nowNanos);
     return takeRun();
   }
 
@@ -288,11 +290,13 @@ final class RunBuilderTest {
     return takeAllRuns().stream().flatMap(List::stream).map(RunBuilderTest::getProducerId).toList();
   }
 
-  private List<List<PendingRequest>> takeAllRuns() {
-    return builder.takeRuns(0, false, nowNanos);
+  private List<List<AdmittedRequest>> takeAllRuns() {
+    List<List<AdmittedRequest>> runs = builder.takeRuns(0, false, nowNanos);
+    takenEventCount += 10 * runs.stream().mapToInt(List::size).sum();
+    return runs;
   }
 
-  private static String getProducerId(PendingRequest request) {
+  private static String getProducerId(AdmittedRequest request) {
     return request.getRange().getProducerId();
   }
 }

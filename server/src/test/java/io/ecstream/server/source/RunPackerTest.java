@@ -43,7 +43,7 @@ class RunPackerTest {
 
   @Test
   void keepsTheSmallRequestsTogetherAndEachCallInOrder() {
-    List<PendingRequest> requests =
+    List<AdmittedRequest> requests =
         List.of(
             createPacked("bulk", 100),
             createSmall("a", 10, 0),
@@ -70,7 +70,7 @@ class RunPackerTest {
 
   @Test
   void runsLeaveInOrderWhenWorkersFinishOutOfOrder() {
-    List<List<PendingRequest>> expectedRuns = new ArrayList<>();
+    List<List<AdmittedRequest>> expectedRuns = new ArrayList<>();
     for (int requestCount : new int[] {30, 30, 1}) {
       expectedRuns.add(
           IntStream.range(0, requestCount).mapToObj(_ -> createSmall("a", 10, 0)).toList());
@@ -110,22 +110,22 @@ class RunPackerTest {
             .toList());
   }
 
-  private PendingRequest createSmall(String producerId, int eventCount, long jobEpoch) {
+  private AdmittedRequest createSmall(String producerId, int eventCount, long jobEpoch) {
     return createRequest(
         producerId, eventCount, new RequestEvents.Unpacked(createEvents(eventCount), jobEpoch));
   }
 
-  private PendingRequest createPacked(String producerId, int eventCount) {
+  private AdmittedRequest createPacked(String producerId, int eventCount) {
     return createRequest(
         producerId, eventCount, new Segment(EventPacker.packEvents(createEvents(eventCount)), 0));
   }
 
-  private PendingRequest createRequest(String producerId, int eventCount, RequestEvents events) {
+  private AdmittedRequest createRequest(String producerId, int eventCount, RequestEvents events) {
     ProducerRange range =
         ProducerRange.newBuilder().setProducerId(producerId).setEventCount(eventCount).build();
     ProduceCall call =
         calls.computeIfAbsent(producerId, _ -> new ProduceCall(new RecordingStream()));
-    return new PendingRequest(call, new PreparedRequest(range, events, null), 0, 0, false);
+    return new AdmittedRequest(call, new ValidatedRequest(range, events, null), 0, 0, false);
   }
 
   /** Returns events with new ids, from which their features follow. */

@@ -55,9 +55,40 @@ class TableCacheTest {
     assertThat(models).allMatch(this::isCached);
   }
 
+  @Test
+  void refusedImportsDoNotAccumulateWhileTheCheckpointKeepsItsTable() {
+    Model frozen = trainCustomer(learner.createInitialModel(), 1);
+    List<Model> imports = new ArrayList<>();
+    for (int customer = 2; customer < 8; customer++) {
+      imports.add(computeUpdate(learner.createInitialModel(), customer).detachTable());
+      cache.addImport(imports.getLast().getHashedWeights().getTable());
+      advanceCheckpoint(frozen);
+    }
+    assertThat(imports.stream().filter(this::isCached)).containsExactly(imports.getLast());
+    assertThat(isCached(frozen)).isTrue();
+  }
+
+  @Test
+  void refusedImportOfTheCheckpointsTableReleasesNoLaterVersion() {
+    Model checkpoint = trainCustomer(learner.createInitialModel(), 1);
+    Model later = computeUpdate(checkpoint, 2);
+    cache.recordLatest(later.getHashedWeights().getTable());
+
+    for (Model imported : List.of(checkpoint, computeUpdate(checkpoint, 3), checkpoint)) {
+      cache.addImport(imported.detachTable().getHashedWeights().getTable());
+      cache.evictTables(checkpoint.getHashedWeights().getReference());
+    }
+
+    assertThat(isCached(later)).isTrue();
+  }
+
+  private Model computeUpdate(Model model, int customer) {
+    return learner.updateModel(
+        model, encodeValue(customer), encodeValue(1), ByteBuffer.allocate(0));
+  }
+
   private Model trainCustomer(Model model, int customer) {
-    Model next =
-        learner.updateModel(model, encodeValue(customer), encodeValue(1), ByteBuffer.allocate(0));
+    Model next = computeUpdate(model, customer);
     advanceCheckpoint(next);
     return next;
   }

@@ -60,6 +60,11 @@ final class NetworkNode implements AutoCloseable {
     return deliveries.remove();
   }
 
+  /** Runs {@code task} on the thread that a node's role would have. */
+  void runOnMainLoop(Runnable task) {
+    threads.mainLoop().execute(task);
+  }
+
   void waitForConnection(String peerId) {
     SocketFixtures.waitUntil(peerId + " is connected", () -> network.isConnected(peerId));
   }

@@ -8,6 +8,7 @@ import static io.ecstream.server.transport.SocketFixtures.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeConfig;
 import io.ecstream.config.certificates.CertificateGenerator;
 import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.runtime.Role;
@@ -15,10 +16,14 @@ import io.ecstream.server.security.NodeCertificates;
 import io.ecstream.server.wire.NodeMessage;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -116,6 +121,47 @@ class RoleLoopTest {
         assertThat(source.receiveMessage().message().equals(message)).isTrue();
       }
       waitUntil("the role is polled", () -> controller.polledMessageCount > messages.size());
+    }
+  }
+
+  @Test
+  void messagesKeepTheirOrderWhetherTheLoopOrItsWriterSendsThem() throws Exception {
+    List<String> processorIds =
+        IntStream.range(0, IoLoop.MIN_DELEGATED_WRITE_COUNT)
+            .mapToObj(index -> "processor-" + index)
+            .toList();
+    ClusterConfig config =
+        createConfig(
+            null,
+            Stream.concat(Stream.of("sink-0"), processorIds.stream())
+                .map(SocketFixtures::createNode)
+                .toArray(NodeConfig[]::new));
+    List<EchoNode> processors = processorIds.stream().map(id -> new EchoNode(config, id)).toList();
+    try (NetworkNode sink = new NetworkNode(config, "sink-0")) {
+      processorIds.forEach(sink::waitForConnection);
+      Map<String, List<Integer>> sentIndexes = new HashMap<>();
+      Map<String, List<Integer>> echoedIndexes = new HashMap<>();
+      for (int round = 0; round < 50; round++) {
+        int sentCount = 0;
+        for (List<String> ids : List.of(processorIds, processorIds.subList(0, 1))) {
+          int index = round * 100 + sentCount;
+          NodeMessage message = createMessage(index, round * 500);
+          ids.forEach(id -> sentIndexes.computeIfAbsent(id, _ -> new ArrayList<>()).add(index));
+          CompletableFuture.runAsync(
+                  () -> ids.forEach(id -> sink.network.send(id, message)), sink::runOnMainLoop)
+              .join();
+          sentCount += ids.size();
+        }
+        for (; sentCount > 0; sentCount--) {
+          NetworkNode.Delivery echo = sink.receiveMessage();
+          echoedIndexes
+              .computeIfAbsent(echo.senderId(), _ -> new ArrayList<>())
+              .add(echo.message().getStoreRecord().getChecksum());
+        }
+      }
+      assertThat(echoedIndexes).isEqualTo(sentIndexes);
+    } finally {
+      processors.forEach(EchoNode::close);
     }
   }
 

@@ -179,7 +179,8 @@ final class PairReader {
     call.offset = response.getNextOffset();
     boolean isDuplicate = call.offset <= getNextOffset();
     if (!isDuplicate || !response.getFiltered().getRows().hasEvents()) {
-      output.addResults(ResultDecoder.decodeResults(response, getNextOffset(), call.streamDecoder));
+      output.addResults(
+          ResponseDecoder.decodeResults(response, getNextOffset(), call.streamDecoder));
     }
     if (response.getIsNotice() || isDuplicate) {
       if (call.checkLag(getNextOffset(), nowMillis)) {

@@ -82,7 +82,7 @@ final class SinkCall {
       timeoutMillis = Math.max(CONNECTION_TIMEOUT_MILLIS, TIMEOUT_PER_WAIT_MILLI * waitMillis);
     }
     if (!hasResponse && !hasFirstOffset) {
-      offset = ResultDecoder.getStartOffset(response);
+      offset = ResponseDecoder.getStartOffset(response);
     }
     if (response.getSinkPairsCount() > 0) {
       pairList = response.toBuilder().clearBatches().clearFiltered().build();
@@ -90,7 +90,7 @@ final class SinkCall {
     hasResponse = true;
     isUnreachable = false;
     isAwaitingResponse = false;
-    isUnavailable = !response.getIsHealthy() && ResultDecoder.isHeartbeat(response);
+    isUnavailable = !response.getIsHealthy() && ResponseDecoder.isHeartbeat(response);
     if (!isUnavailable) {
       rejection = null;
     }

@@ -20,7 +20,7 @@ import java.util.Map;
  * <ul>
  *   <li>if it is unhealthy or has no unanswered request, to the one that {@link HedgePolicy}
  *       selects;
- *   <li>as a hedge, if the policy finds its oldest request late, or the source stalls;
+ *   <li>as a hedge, if the policy finds its oldest request late, or the source stalls or is silent;
  *   <li>to the assigned source, once that has answered everything and is not clearly slower.
  * </ul>
  *
@@ -37,6 +37,9 @@ public final class RequestSender<R extends RequestSender.Request> {
   private static final int LIMIT_INCREASE_PER_COMMIT = 3;
   private static final long MIN_BACKOFF_NANOS = 10_000_000;
   private static final long MAX_BACKOFF_NANOS = 100_000_000;
+
+  /** Such a hedge has no budget, and in an overload every source can be silent in turn. */
+  private static final long SILENCE_HEDGE_INTERVAL_NANOS = 1_000_000_000;
 
   /** Has the same events and boundaries in every attempt. */
   public interface Request {
@@ -63,6 +66,14 @@ public final class RequestSender<R extends RequestSender.Request> {
     /** Returns whether a call would fail at once, while the transport reconnects by itself. */
     default boolean isUnreachable(int sourceIndex) {
       return false;
+    }
+
+    /**
+     * Returns whether a producer that has a usable call may open another now. A source's failure
+     * ends thousands of calls at once, and their replacement must not delay the requests.
+     */
+    default boolean tryReserveOpening() {
+      return true;
     }
 
     /** Returns false, and sends nothing, if the call's buffer is full. */
@@ -104,6 +115,7 @@ public final class RequestSender<R extends RequestSender.Request> {
   private int attemptLimit = MAX_ATTEMPT_COUNT;
   private long backoffNanos;
   private long resumeNanos;
+  private long nextSilenceHedgeNanos;
 
   /**
    * Creates a sender without requests.
@@ -125,6 +137,7 @@ public final class RequestSender<R extends RequestSender.Request> {
     calls = new SourceCallSet(sourceOrder, weightThreshold, nowNanos);
     activeCall = calls.listCalls().get(0);
     resumeNanos = nowNanos;
+    nextSilenceHedgeNanos = nowNanos;
   }
 
   /**
@@ -217,7 +230,8 @@ public final class RequestSender<R extends RequestSender.Request> {
             && calls.listCalls().stream()
                 .noneMatch(other -> other.hasAttempt(committedSequence)))) {
       listener.onStopped(response);
-    } else if (!isCommitted) {
+    } else if (!isCommitted && response.getFirstSequence() >= committedSequence) {
+      // A source that returns from a fault refuses requests that another has committed meanwhile.
       handleRefusal(call, response.getMessage(), !wasRefusing, nowNanos);
     }
   }
@@ -230,10 +244,12 @@ public final class RequestSender<R extends RequestSender.Request> {
   }
 
   public void poll(long nowNanos) {
-    calls.markNeededCalls(activeCall, hasRequests(), nowNanos);
+    boolean hasUsableCall = calls.hasUsableCall(nowNanos);
+    // An outage of all sources must not make every idle producer call all of them.
+    calls.markNeededCalls(activeCall, hasRequests() || hasUsableCall, nowNanos);
     for (SourceCall call : calls.listCalls()) {
       policy.recordStall(call.sourceIndex, call.getStallNanos(nowNanos), nowNanos);
-      if (call.tryOpen(transport, nowNanos)) {
+      if (call.tryOpen(transport, !hasUsableCall, nowNanos)) {
         transport.openCall(call.sourceIndex);
       } else if (call.tryRelease(nowNanos)) {
         transport.releaseCall(call.sourceIndex);
@@ -304,7 +320,8 @@ public final class RequestSender<R extends RequestSender.Request> {
             .findFirst()
             .orElseThrow();
     if (policy.tryHedge(
-        activeIndex, alternativeIndex, ageNanos, activeCall.getAttemptCount(), nowNanos)) {
+            activeIndex, alternativeIndex, ageNanos, activeCall.getAttemptCount(), nowNanos)
+        || tryLeaveSilentSource(nowNanos)) {
       activateSource(alternativeIndex, true, nowNanos);
     } else if (assignedCall.isIdle()
         && (policy.hasBudget() || activeCall.isOverloaded(nowNanos))
@@ -314,6 +331,18 @@ public final class RequestSender<R extends RequestSender.Request> {
           false,
           nowNanos);
     }
+  }
+
+  /**
+   * The policy's timeouts grow with the recent latencies, which this process's stalls raise too.
+   */
+  private boolean tryLeaveSilentSource(long nowNanos) {
+    if (nowNanos < nextSilenceHedgeNanos
+        || !activeCall.isSilent(policy.getBaselineLimitNanos(), nowNanos)) {
+      return false;
+    }
+    nextSilenceHedgeNanos = nowNanos + SILENCE_HEDGE_INTERVAL_NANOS;
+    return true;
   }
 
   private void activateSource(int sourceIndex, boolean isFailover, long nowNanos) {

@@ -105,13 +105,19 @@ final class SourceCall {
     neededNanos = nowNanos;
   }
 
-  boolean tryOpen(RequestSender.Transport<?> transport, long nowNanos) {
+  /**
+   * Returns whether to open the call now. Unless it {@code isUrgent}, it waits while its source is
+   * unreachable, and then for its turn at {@code transport}.
+   */
+  boolean tryOpen(RequestSender.Transport<?> transport, boolean isUrgent, long nowNanos) {
     if (isOpen || neededNanos != nowNanos || nowNanos - activityNanos < REOPEN_DELAY_NANOS) {
       return false;
     }
-    if (isReconnecting()
-        && nowNanos - activityNanos < UNREACHABLE_REOPEN_DELAY_NANOS
-        && transport.isUnreachable(sourceIndex)) {
+    if (isReconnecting() && transport.isUnreachable(sourceIndex)) {
+      if (!isUrgent || nowNanos - activityNanos < UNREACHABLE_REOPEN_DELAY_NANOS) {
+        return false;
+      }
+    } else if (!isUrgent && !transport.tryReserveOpening()) {
       return false;
     }
     isOpen = true;
@@ -260,6 +266,15 @@ final class SourceCall {
     return hasHeartbeat && isHeartbeatExpected() && !isResponsive(nowNanos)
         ? nowNanos - activityNanos
         : 0;
+  }
+
+  /**
+   * Returns whether the source owes a heartbeat, and has sent nothing for {@code timeoutNanos} of
+   * the wait of the oldest attempt, which must exist.
+   */
+  boolean isSilent(long timeoutNanos, long nowNanos) {
+    return !isResponsive(nowNanos)
+        && Math.min(getAgeNanos(nowNanos), nowNanos - activityNanos) > timeoutNanos;
   }
 
   boolean hasAttempt(long firstSequence) {

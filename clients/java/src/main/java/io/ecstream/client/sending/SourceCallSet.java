@@ -72,21 +72,19 @@ final class SourceCallSet {
    *   <li>the active call, and any with unanswered requests;
    *   <li>those to addresses that the sources do not list, such as proxies, to learn their ids.
    * </ul>
+   *
+   * @param requiresHealth whether a call to an unhealthy source counts as failed
    */
-  void markNeededCalls(SourceCall activeCall, boolean hasRequests, long nowNanos) {
+  void markNeededCalls(SourceCall activeCall, boolean requiresHealth, long nowNanos) {
     boolean hasIds = false;
-    boolean hasUsableCall = false;
     for (SourceCall call : callsByRank) {
       hasIds |= call.isIdentified();
-      hasUsableCall |= call.isUsable(nowNanos);
     }
     for (SourceCall call : callsByRank) {
       if (call.equals(activeCall) || !call.isIdle() || (hasIds && !call.isIdentified())) {
         call.markNeeded(nowNanos);
       }
     }
-    // An outage of all sources must not make every idle producer call all of them.
-    boolean requiresHealth = hasRequests || hasUsableCall;
     int firstRank = markUntilWorking(0, call -> true, requiresHealth, nowNanos);
     if (firstRank < callsByRank.size()) {
       String zone = callsByRank.get(firstRank).getZone();
@@ -96,6 +94,15 @@ final class SourceCallSet {
         markUntilWorking(firstRank + 1, call -> true, requiresHealth, nowNanos);
       }
     }
+  }
+
+  boolean hasUsableCall(long nowNanos) {
+    for (SourceCall call : callsByRank) {
+      if (call.isUsable(nowNanos)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   SourceCall getCall(int sourceIndex) {

@@ -1,0 +1,119 @@
+package io.ecstream.server.metadata.replica;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.server.metadata.MetadataState;
+import io.ecstream.server.runtime.FatalNodeException;
+import io.ecstream.server.runtime.Interval;
+import io.ecstream.server.runtime.Protobufs;
+import io.ecstream.server.storage.RecordLog;
+import io.ecstream.server.storage.RecordLog.StoredRecord;
+import io.ecstream.server.wire.HistoryPosition;
+import io.ecstream.server.wire.LineageSegment;
+import io.ecstream.server.wire.MetadataSnapshot;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Remembers across restarts which history this node's data belongs to, so that controllers that
+ * lost or rolled back their log cannot give the data another meaning.
+ *
+ * <p>A {@linkplain MetadataState#createHistoryMark mark} is the key of an empty record.
+ */
+final class HistoryGuard {
+  private final RecordLog log;
+  private final List<StoredRecord> storedMarks;
+  private final Interval writeInterval = Interval.ofMillis(1000);
+  private final Interval segmentWriteInterval = Interval.ofMillis(50);
+  private MetadataSnapshot mark = MetadataSnapshot.getDefaultInstance();
+  private boolean isWriting;
+
+  HistoryGuard(RecordLog log) {
+    this.log = log;
+    storedMarks = new ArrayList<>(log.takeRecoveredRecords());
+    for (StoredRecord record : storedMarks) {
+      MetadataSnapshot stored = Protobufs.parseMessage(MetadataSnapshot.parser(), record.getKey());
+      if (stored.getAppliedCount() > mark.getAppliedCount()) {
+        mark = stored;
+      }
+    }
+  }
+
+  long getRecordedCount() {
+    return mark.getAppliedCount();
+  }
+
+  HistoryPosition getMarkedPosition() {
+    return HistoryPosition.newBuilder()
+        .setTerm(getMarkedSegment().getTerm())
+        .setEntryCount(mark.getAppliedCount())
+        .setHistoryHash(mark.getHistoryHash())
+        .setSegmentToken(getMarkedSegment().getToken())
+        .build();
+  }
+
+  /** Stops the node unless {@code state} is verified to continue the mark and {@code known}. */
+  void verifyHistory(MetadataState state, HistoryPosition known) {
+    // The first segment precedes the definition.
+    long historyId = mark.getDefinition().getHistoryId();
+    if ((historyId != 0 && historyId != state.getDefinition().getHistoryId())
+        || !state.containsPosition(known)) {
+      throw createContradiction(known.getEntryCount());
+    }
+  }
+
+  /** Stops the node if the mark has {@code appliedCount} and another {@code historyHash}. */
+  void verifyHash(long appliedCount, long historyHash) {
+    if (appliedCount == mark.getAppliedCount() && historyHash != mark.getHistoryHash()) {
+      throw createContradiction(appliedCount);
+    }
+  }
+
+  /**
+   * Stops the node if a history that is not longer than {@code known} cannot be its prefix. A
+   * prefix with a later term than the last segment of {@code known} has that segment as its last.
+   *
+   * @param announced has the term of its last entry
+   */
+  static void verifyAnnouncement(HistoryPosition announced, HistoryPosition known) {
+    if (announced.getEntryCount() <= known.getEntryCount()
+        && announced.getTerm() > known.getTerm()
+        && announced.getSegmentToken() != known.getSegmentToken()) {
+      throw createContradiction(known.getEntryCount());
+    }
+  }
+
+  static FatalNodeException createContradiction(long appliedCount) {
+    return new FatalNodeException(
+        "the controllers' history contradicts the %d entries that this node has seen; after restoring a backup, restore this node's data_directory too or empty it; otherwise restore the controllers' data directories"
+            .formatted(appliedCount));
+  }
+
+  /** Marks a new segment at once, since its results must not pass for those of another history. */
+  void recordProgress(MetadataState state, long nowNanos) {
+    LineageSegment segment = state.getLineage().getLastSegment();
+    Interval interval = segment.equals(getMarkedSegment()) ? writeInterval : segmentWriteInterval;
+    if (isWriting
+        || state.getAppliedCount() == mark.getAppliedCount()
+        || !interval.tryRestart(nowNanos)) {
+      return;
+    }
+    MetadataSnapshot nextMark = state.createHistoryMark();
+    isWriting = true;
+    log.append(
+        nextMark.toByteString(),
+        ByteString.EMPTY,
+        stored -> {
+          isWriting = false;
+          if (stored.isPresent()) {
+            storedMarks.forEach(log::release);
+            storedMarks.clear();
+            storedMarks.add(stored.get());
+            mark = nextMark;
+          }
+        });
+  }
+
+  private LineageSegment getMarkedSegment() {
+    return mark.getLineageCount() == 0 ? LineageSegment.getDefaultInstance() : mark.getLineage(0);
+  }
+}

@@ -1,0 +1,4 @@
+/**
+ * What retains results: the subscriptions with their filters and shards, and the leases of backups.
+ */
+package io.ecstream.server.metadata.subscriptions;
