@@ -6,11 +6,14 @@ package io.ecstream.server.runtime;
  * change.
  */
 public final class ClusterVersion {
-  /** Release 0.5.0. */
+  /** Commit 205fe471, the first build with rolling upgrades. */
   public static final int V5 = 5;
 
+  /** Release 0.5.0. */
+  public static final int V6 = 6;
+
   /** The versions at which this build runs. A new cluster starts at the highest. */
-  public static final Range SUPPORTED = new Range(V5, V5);
+  public static final Range SUPPORTED = new Range(V5, V6);
 
   /** The versions from {@code min} to {@code max}, both inclusive. */
   public record Range(int min, int max) {
