@@ -1,0 +1,16 @@
+package io.ecstream.cli.csv;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The values that distinguish a row from others, but are not part of its event.
+ *
+ * @param columnHashes one for each compared column; 0 for a missing value
+ * @param otherKeys the row's key under each other set of stream, id and label columns
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record RowIdentity(long line, long[] columnHashes, List<KeyFields> otherKeys) {
+  /** {@code eventId} is null if the row has no valid id in these columns. */
+  public record KeyFields(String stream, @Nullable String eventId, boolean hasLabel) {}
+}
