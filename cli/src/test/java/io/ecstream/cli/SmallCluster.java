@@ -10,6 +10,7 @@ import io.ecstream.launcher.CodeParameters;
 import io.ecstream.launcher.LocalCluster;
 import io.ecstream.launcher.TemporaryCluster;
 import io.ecstream.protocol.v1.Subscription;
+import io.ecstream.testing.ProcessLogPrinter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -83,7 +84,13 @@ public final class SmallCluster implements BeforeAllCallback, BeforeEachCallback
             _ -> {});
     temporary.discardLogs();
     store.put("cluster", temporary);
-    temporary.startNodes();
+    ProcessLogPrinter.addDirectory(temporary.getDirectory());
+    try {
+      temporary.startNodes();
+    } catch (IOException | RuntimeException e) {
+      ProcessLogPrinter.printLogs(context);
+      throw e;
+    }
     admin = new AdminClient(ClientConfigs.createAdmin(getCluster().getConfig()));
     store.put("admin", admin);
   }
