@@ -40,6 +40,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ControllerProcessTest {
   private static final List<String> CONTROLLER_IDS = List.of("c0", "c1", "c2");
   private static final List<String> MEMBER_IDS = List.of("source0", "source1", "sink0", "sink1");
+  private static final long START_POLL_INTERVAL_MILLIS = 100;
 
   private final Map<String, String> addresses = new HashMap<>();
   private final Map<String, Process> processes = new HashMap<>();
@@ -48,6 +49,7 @@ class ControllerProcessTest {
   @TempDir Path directory;
 
   @BeforeEach
+  @Timeout(300)
   void startCluster() throws Exception {
     writeConfig();
     ControllerDirectory.formatDirectories(
@@ -58,7 +60,9 @@ class ControllerProcessTest {
     for (String nodeId : MEMBER_IDS) {
       restartNode(nodeId);
     }
-    CONTROLLER_IDS.forEach(this::waitUntilHealthy);
+    for (String nodeId : List.of("c0", "c1", "c2", "source0", "source1")) {
+      waitForStart(nodeId);
+    }
     verifyAndExtendHistory();
   }
 
@@ -214,6 +218,14 @@ class ControllerProcessTest {
         .anyMatch(line -> line.matches("ecstream_controller_leader\\b.* 1(\\.0)?"));
   }
 
+  /** Ends when {@code nodeId} is healthy or any node has exited, however slowly JVMs start. */
+  private void waitForStart(String nodeId) throws InterruptedException {
+    while (fetchStatusCode(nodeId, "/health") != HttpURLConnection.HTTP_OK) {
+      processes.forEach((id, process) -> assertThat(process.isAlive()).as("%s runs", id).isTrue());
+      Thread.sleep(START_POLL_INTERVAL_MILLIS);
+    }
+  }
+
   private void waitUntilHealthy(String nodeId) {
     waitUntil(nodeId + " is healthy", () -> fetchPage(nodeId, "/health").equals("healthy\n"));
   }
@@ -260,7 +272,10 @@ class ControllerProcessTest {
     }
     for (String id : MEMBER_IDS) {
       String role = id.substring(0, id.length() - 1);
-      config.append(formatNode(id, role, "api_address: '" + getAddress(id + "-api") + "'"));
+      String addressFields =
+          "api_address: '%s', http_address: '%s'"
+              .formatted(getAddress(id + "-api"), getAddress(id + "-http"));
+      config.append(formatNode(id, role, addressFields));
     }
     config.append(formatNode("p0", "processor", "group: 0"));
     Files.writeString(directory.resolve("cluster.yaml"), config);
