@@ -13,7 +13,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 
 /** The test destroys data, so it shares its cluster with no other. */
@@ -26,6 +29,7 @@ class ExportLostEventsTest extends KafkaFixture {
     runSuccessfully(listExportArguments("--count=1"));
     consumeResults("default");
     runSuccessfully("subscription", "create", cluster.getConfigOption(), "--at-end", "shared");
+    runSuccessfully("subscription", "create", cluster.getConfigOption(), "--at-end", "stopped");
     runSuccessfully(
         "subscription", "create", cluster.getConfigOption(), "--at-end", "--shards=2", "files");
     LostInput.loseEvents(cluster, "producer", List.of(createEvent(1), createEvent(2)));
@@ -47,6 +51,7 @@ class ExportLostEventsTest extends KafkaFixture {
     }
     assertThat(listEventIds(readValues(listPartitions(inputTopic)))).containsExactly(3L);
     assertThat(cluster.getPosition("shared")).isEqualTo(4);
+    continueAfterUncommittedSkip();
     assertThat(runSuccessfully(listExportArguments("--count=4")).errors())
         .contains("offsets 1-2 are skipped");
     assertThat(countRowsOfShards()).containsExactlyInAnyOrder(0, 1);
@@ -56,6 +61,34 @@ class ExportLostEventsTest extends KafkaFixture {
     assertThat(runSuccessfully(listExportArguments("--count=5")).errors())
         .doesNotContain("are skipped");
     assertThat(readEventIds()).containsExactly(0L, 3L, 4L);
+  }
+
+  /**
+   * A run that has read no result has no history token. It ends here between the position that
+   * passes the lost events and its commit, as when a second process takes half of its shards.
+   */
+  private void continueAfterUncommittedSkip() throws Exception {
+    createTopic("stopped");
+    NewTopic positionTopic = new NewTopic("stopped.position", 1, (short) 1);
+    admin
+        .createTopics(List.of(positionTopic.configs(Map.of("cleanup.policy", "compact"))))
+        .all()
+        .get();
+    Object[] arguments = listArguments("export", "stopped", "--subscription=stopped", "--count=4");
+
+    writePosition("stopped", 3);
+    assertThat(runForFailure(arguments)).contains("that result differs from the cluster's");
+
+    writePosition("stopped", 2);
+    runSuccessfully(arguments);
+    assertThat(listEventIds(readValues(listPartitions("stopped")))).containsExactly(3L);
+  }
+
+  private static void writePosition(String name, long lastOffset) throws Exception {
+    String value = "{\"offset\":%d}".formatted(lastOffset);
+    producer
+        .send(new ProducerRecord<>(name + ".position", null, name, value, listOwnerHeaders(name)))
+        .get();
   }
 
   /** Continues the file of each shard of "files". */

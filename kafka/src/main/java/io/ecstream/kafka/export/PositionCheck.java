@@ -256,13 +256,14 @@ record PositionCheck(
 
   /**
    * A record without a result either has a history token, which {@link #openSubscriber} verifies,
-   * or repeats a commit that the cluster must still have.
+   * or follows a commit that the cluster must still have by nothing but lost events.
    */
   private boolean differsFromCluster(PositionRecord record) throws InterruptedException {
     long offset = record.getNextOffset() - 1;
     if (!ResultJson.isResult(record.lastResult())) {
       return record.history().token().isEmpty()
-          && record.listShards().allMatch(shard -> getCommittedOffset(shard) <= offset);
+          && record.listShards().allMatch(shard -> getCommittedOffset(shard) <= offset)
+          && !areEventsSkipped(record);
     }
     try (Subscriber subscriber = Subscriber.seekToOffset(cluster, selectForInspection(), offset)) {
       while (subscriber.getNextOffset() <= offset) {
@@ -278,6 +279,28 @@ record PositionCheck(
     } catch (OffsetReleasedException _) {
       // The writer of its shard has made the same check, and has committed that result meanwhile.
       return false;
+    }
+  }
+
+  /** Returns whether the cluster has given up all events from its position to {@code record}'s. */
+  private boolean areEventsSkipped(PositionRecord record) throws InterruptedException {
+    long firstOffset =
+        record.listShards().mapToLong(shard -> getShard(shard).getPosition()).min().orElseThrow();
+    try (Subscriber subscriber =
+        Subscriber.seekToOffset(cluster, selectForInspection(), firstOffset)) {
+      long skippedEndOffset = firstOffset;
+      while (skippedEndOffset < record.getNextOffset()
+          && subscriber.getNextOffset() == skippedEndOffset) {
+        try {
+          subscriber.poll(POLL_TIMEOUT);
+        } catch (EventsSkippedException e) {
+          skippedEndOffset = e.getEndOffset();
+        }
+      }
+      return skippedEndOffset >= record.getNextOffset();
+    } catch (OffsetReleasedException _) {
+      // The writer of those shards has made the same check, and has committed since.
+      return true;
     }
   }
 }
