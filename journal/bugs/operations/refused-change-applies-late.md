@@ -20,4 +20,13 @@
 - **Test:** `DelayedCommandTest`, `LateModelChangeTest`.
 - **Cost:** up to 8 MB of metadata for changes, and as much for creations. One more call for a new id, in a cluster that has deleted an id and has had 4,096 openings.
 - **Remains:** an opening that was refused at the limit of
-  ids can create its empty id that late. Beyond the 1,000,000 tokens, a refused job update can apply after 1,024 further refusals, if its `expected_job_epoch` still holds.
+  ids can create its empty id that late.
+
+## Job updates
+
+- **Found by** an independent model tester, in this entry.
+- **Symptom:** beyond the 1,000,000 tokens, a job update that was reported as refused applied after 1,024 further refusals.
+- **Cause:** its request had no `min_batch`, so it was exempt from the limit.
+- **Fix:** the request has that field, which the commands and the Java client set. From cluster version 6 on, the exemption is gone.
+- **Test:** `DelayedCommandTest.refusedJobUpdateWithoutMinBatchIsNotOrderedOnceNoTokenCanBeKept`.
+- **Cost:** one more call for each job update.

@@ -61,6 +61,10 @@ final class MemberPlan {
     }
     requireWholePairs();
     planCounts(request);
+    if (countAddedNodes(NodeRole.SOURCE) + countAddedNodes(NodeRole.SINK) > 0
+        || !log.getMembersList().stream().map(Member::getId).toList().containsAll(listKeptIds())) {
+      log.getMembersList().forEach(this::requireRecordedZone);
+    }
   }
 
   /** Returns the ids that are to leave, or have left, the log and the file. */
@@ -87,6 +91,26 @@ final class MemberPlan {
       }
     }
     return config.withNodes(nodes);
+  }
+
+  private List<String> listKeptIds() {
+    return Members.listMembers(config).stream()
+        .map(Member::getId)
+        .filter(id -> !removedIds.contains(id))
+        .toList();
+  }
+
+  /** An added node gets its zone from the file, so one zone could otherwise have two names. */
+  private void requireRecordedZone(Member member) {
+    for (Member fileMember : Members.listMembers(config)) {
+      if (fileMember.getId().equals(member.getId())
+          && Members.getHost(fileMember).equals(Members.getHost(member))
+          && !fileMember.getZone().equals(member.getZone())) {
+        throw new ConfigException(
+            "cluster.yaml has %s in zone '%s', but the cluster has recorded '%s'; use the recorded zones, or first record those of this file by restarting one source or sink with it"
+                .formatted(member.getId(), fileMember.getZone(), member.getZone()));
+      }
+    }
   }
 
   private void requireWholePairs() {

@@ -98,6 +98,15 @@ class MemberPlanTest {
         .hasMessageContaining("cluster.yaml lacks source-7");
   }
 
+  @Test
+  void addsNoNodeWhileTheZonesOfTheFileAreNotTheRecordedOnes() {
+    log.getMembersBuilder(0).setZone("eu-a");
+
+    assertThatThrownBy(() -> createPlan(Map.of(NodeRole.SOURCE, 4)))
+        .hasMessageContaining("has source-0 in zone '', but the cluster has recorded 'eu-a'");
+    assertThat(createPlan(Map.of(NodeRole.SOURCE, 2)).getRemovedIds()).containsExactly("source-2");
+  }
+
   private MemberPlan createPlan(Map<NodeRole, Integer> nodeCounts, String... removedIds) {
     return new MemberPlan(
         config,

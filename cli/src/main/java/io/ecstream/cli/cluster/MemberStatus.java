@@ -3,12 +3,14 @@ package io.ecstream.cli.cluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.ecstream.config.Members;
 import io.ecstream.config.NodeConfig;
+import io.ecstream.config.ZoneRules;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The members' part of {@code cluster status}, as the sink with the longest order knows them. */
@@ -45,6 +47,19 @@ final class MemberStatus {
         .filter(node -> !Objects.toString(node.zone(), "").equals(zonesById.get(node.id())))
         .map(NodeConfig::id)
         .toList();
+  }
+
+  /**
+   * Applies the zone rules to the pairs of the log, which the order of the file does not change.
+   */
+  Optional<String> findZoneError(List<NodeConfig> nodes) {
+    List<NodeConfig> members =
+        statesById.keySet().stream()
+            .flatMap(id -> nodes.stream().filter(node -> node.id().equals(id)))
+            .toList();
+    return ZoneRules.declaresZones(members) && members.size() == statesById.size()
+        ? ZoneRules.findMemberError(members)
+        : Optional.empty();
   }
 
   private void recordNode(JsonNode node) {

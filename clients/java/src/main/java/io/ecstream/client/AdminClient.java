@@ -305,6 +305,7 @@ public final class AdminClient implements AutoCloseable {
         UpdateJobRequest.newBuilder()
             .setJobFile(jobFile)
             .setExpectedJobEpoch(expectedJobEpoch)
+            .setMinBatch(fetchNextBatch())
             .setChangeToken(UnaryCaller.createToken())
             .build());
   }
@@ -380,6 +381,7 @@ public final class AdminClient implements AutoCloseable {
         PromoteModelRequest.newBuilder()
             .setChallenger(challenger)
             .setExpectedJobEpoch(expectedJobEpoch)
+            .setMinBatch(fetchNextBatch())
             .setChangeToken(UnaryCaller.createToken())
             .build());
   }

@@ -21,6 +21,7 @@ import io.ecstream.server.metadata.JobCatalog;
 import io.ecstream.server.metadata.command.Outcome;
 import io.ecstream.server.metadata.models.JobCodec;
 import io.ecstream.server.metadata.replica.MetadataReplica;
+import io.ecstream.server.runtime.ClusterVersion;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Responder;
 import io.ecstream.server.scoring.ModelCodec;
@@ -86,7 +87,7 @@ public final class ChangeRequests {
         parsed ->
             startCall(
                 request.getChangeToken(),
-                null,
+                request.hasMinBatch() ? request.getMinBatch() : null,
                 responder,
                 call -> submitChange(call, () -> createJobUpdate(request, parsed.get()))));
   }
@@ -117,7 +118,11 @@ public final class ChangeRequests {
   }
 
   public void promoteModel(PromoteModelRequest request, Responder<ChangeResponse> responder) {
-    startCall(request.getChangeToken(), null, responder, call -> startPromotion(call, request));
+    startCall(
+        request.getChangeToken(),
+        request.hasMinBatch() ? request.getMinBatch() : null,
+        responder,
+        call -> startPromotion(call, request));
   }
 
   public void freezeModel(FreezeModelRequest request, Responder<ChangeResponse> responder) {
@@ -261,6 +266,11 @@ public final class ChangeRequests {
     long epoch = jobs.getLatestEpoch();
     Job previous = getLatestLearner().getJob();
     previous.validateSuccessor(job);
+    if (!job.challengers().isEmpty()
+        && replica.getState().getClusterVersion() < ClusterVersion.V6) {
+      throw new IllegalArgumentException(
+          "challengers need cluster version 6; upgrade every node, and run 'ecstream cluster finalize-upgrade'");
+    }
     TableLoader.validateHeap(job);
     if (!previous.columns().hasSameLabels(job.columns())) {
       // A producer may still use the columns of any earlier job.

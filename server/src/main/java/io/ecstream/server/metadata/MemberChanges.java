@@ -7,8 +7,10 @@ import io.ecstream.protocol.v1.Member;
 import io.ecstream.server.metadata.command.Outcome;
 import io.ecstream.server.metadata.members.MemberTable;
 import io.ecstream.server.metadata.members.SinkPairTable;
+import io.ecstream.server.runtime.ClusterVersion;
 import io.ecstream.server.wire.MemberReport;
 import io.ecstream.server.wire.SinkPairState;
+import io.ecstream.server.wire.ZoneLabel;
 import io.grpc.Status;
 import java.util.List;
 import java.util.Optional;
@@ -33,6 +35,11 @@ final class MemberChanges {
     members = state.getMembers();
   }
 
+  /** Returns why {@code nodeId} must not start with {@code fileMembers}. */
+  Optional<String> findStartError(String nodeId, List<Member> fileMembers) {
+    return findZoneLabels(nodeId, fileMembers).flatMap(ZoneLabels::findError);
+  }
+
   /** {@code fileMembers} are those of the configuration of {@code nodeId}, which has started. */
   void recordStart(String nodeId, List<Member> fileMembers) {
     Member member = members.findMember(nodeId);
@@ -40,32 +47,44 @@ final class MemberChanges {
       members.updateMembership(builder -> builder.addAllMembers(fileMembers));
       return;
     }
+    Optional<ZoneLabels> labels = findZoneLabels(nodeId, fileMembers);
     members.updateMembership(
-        builder ->
-            fileMembers.forEach(
-                fileMember ->
-                    builder.getMembersBuilderList().stream()
-                        .filter(listed -> listed.getId().equals(fileMember.getId()))
-                        .forEach(listed -> applyFile(listed, fileMember, nodeId))));
+        builder -> {
+          labels.ifPresent(zones -> zones.applyZones(builder));
+          for (Member fileMember : fileMembers) {
+            for (Member.Builder listed : builder.getMembersBuilderList()) {
+              if (listed.getId().equals(fileMember.getId())) {
+                applyFile(listed, fileMember, nodeId);
+              }
+            }
+          }
+        });
     withdrawReadiness(nodeId);
   }
 
+  private Optional<ZoneLabels> findZoneLabels(String nodeId, List<Member> fileMembers) {
+    return Optional.ofNullable(members.findMember(nodeId))
+        .filter(_ -> state.getClusterVersion() >= ClusterVersion.V6)
+        .map(member -> new ZoneLabels(members.getMembership(), member, fileMembers));
+  }
+
   /**
-   * Takes the addresses of the starting node from its file, and the zone of every member that the
-   * file has on its current host. One start thus labels all members in one epoch, so no two of one
-   * zone count as separate in between. An older file without zones removes none.
+   * Takes the addresses of the starting node from its file. Before cluster version 6, any file also
+   * sets the zone of each member that it has on its recorded host.
    */
-  private static void applyFile(Member.Builder member, Member fileMember, String startingId) {
-    boolean isOnSameHost = Members.getHost(member.build()).equals(Members.getHost(fileMember));
-    if (member.getId().equals(startingId)) {
+  private void applyFile(Member.Builder member, Member fileMember, String startingId) {
+    boolean isStarting = member.getId().equals(startingId);
+    if (state.getClusterVersion() < ClusterVersion.V6) {
+      boolean isOnSameHost = Members.getHost(member.build()).equals(Members.getHost(fileMember));
+      if (isOnSameHost ? !fileMember.getZone().isEmpty() : isStarting) {
+        member.setZone(fileMember.getZone());
+      }
+    }
+    if (isStarting) {
       member
           .setAddress(fileMember.getAddress())
           .setApiAddress(fileMember.getApiAddress())
-          .setHttpAddress(fileMember.getHttpAddress())
-          .setZone(isOnSameHost ? member.getZone() : fileMember.getZone());
-    }
-    if (isOnSameHost && !fileMember.getZone().isEmpty()) {
-      member.setZone(fileMember.getZone());
+          .setHttpAddress(fileMember.getHttpAddress());
     }
   }
 
@@ -180,11 +199,17 @@ final class MemberChanges {
         members.getMembership().getMembersList().stream()
             .filter(member -> !member.getId().equals(nodeId))
             .toList();
+    List<ZoneLabel> remainingLabels =
+        members.getMembership().getReplacedLabelsList().stream()
+            .filter(label -> !label.getNodeId().equals(nodeId))
+            .toList();
     members.updateMembership(
         builder ->
             builder
                 .clearMembers()
                 .addAllMembers(remaining)
+                .clearReplacedLabels()
+                .addAllReplacedLabels(remainingLabels)
                 .addRemovedIds(nodeId)
                 .removeCopyEndOffsets(nodeId));
     state.getSessions().closeSession(nodeId);

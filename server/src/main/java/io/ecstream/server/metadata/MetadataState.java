@@ -36,6 +36,7 @@ import io.ecstream.server.wire.ReportSinkProgress;
 import io.ecstream.server.wire.SessionState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiPredicate;
 import java.util.function.ToLongFunction;
@@ -383,6 +384,12 @@ public final class MetadataState {
     if (request.getExpectedIncarnation() == getSession(nodeId).getIncarnation()
         && (!members.isNamed() || members.findMember(nodeId) != null)
         && request.getDefinition().getJobFingerprint().equals(definition.getJobFingerprint())) {
+      Optional<String> error =
+          new MemberChanges(this).findStartError(nodeId, request.getMembersList());
+      if (error.isPresent()) {
+        sessions.refuseSession(nodeId, request.getToken(), error.get());
+        return;
+      }
       versions.recordSession(nodeId, maxVersion);
       sinkPairs.initializePairs(request.getDefinition().getSinkIdsList(), order.getNextOffset());
       new MemberChanges(this).recordStart(nodeId, request.getMembersList());
@@ -432,8 +439,13 @@ public final class MetadataState {
       case DELETE_SUBSCRIPTION -> subscriptions.deleteSubscription(command.getDeleteSubscription());
       case IMPORT_MODEL ->
           changes.changeModel(
-              ModelChanges.convertImport(command.getImportModel()), getBacklogBytes(), limits);
-      case CHANGE_MODEL -> changes.changeModel(command.getChangeModel(), getBacklogBytes(), limits);
+              ModelChanges.convertImport(command.getImportModel()),
+              getBacklogBytes(),
+              limits,
+              getClusterVersion());
+      case CHANGE_MODEL ->
+          changes.changeModel(
+              command.getChangeModel(), getBacklogBytes(), limits, getClusterVersion());
       case SAVE_EXPORT -> TableRules.saveExport(this, command.getSaveExport(), limits);
       case REPORT_SINK_PROGRESS ->
           recordSinkProgress(nodeId, command.getReportSinkProgress(), limits);
@@ -459,8 +471,12 @@ public final class MetadataState {
   }
 
   private Outcome commitRecord(String sourceId, CommitRecord command, MetadataLimits limits) {
-    sessions.setNextRecordIndex(sourceId, command.getRecord().getId().getIndex() + 1);
-    return new RunCommit(this, command, limits).orderRanges();
+    RecordId id = command.getRecord().getId();
+    boolean isObsolete = getClusterVersion() >= ClusterVersion.V6 && isRecordObsolete(id);
+    if (!isObsolete) {
+      sessions.setNextRecordIndex(sourceId, id.getIndex() + 1);
+    }
+    return new RunCommit(this, command, limits, isObsolete).orderRanges();
   }
 
   private BiPredicate<String, String> selectCopyRule(MetadataLimits limits) {

@@ -27,6 +27,7 @@ final class RunCommit {
   private final boolean isPairNamed;
   private final int rowCount;
   private final boolean hasRemovedHolder;
+  private final boolean isObsolete;
   private boolean isRecordCharged;
 
   // The open micro-batch.
@@ -36,7 +37,9 @@ final class RunCommit {
   private int labelledCount;
   private long resultBytes;
 
-  RunCommit(MetadataState state, CommitRecord command, MetadataLimits limits) {
+  /** The holders of an obsolete record may have deleted it. */
+  RunCommit(MetadataState state, CommitRecord command, MetadataLimits limits, boolean isObsolete) {
+    this.isObsolete = isObsolete;
     this.state = state;
     this.command = command;
     this.limits = limits;
@@ -92,6 +95,9 @@ final class RunCommit {
                 : BacklogCharge.computeRecordCharge(command.getRecord().getPayloadBytes()));
     if (state.getBacklogBytes() + charge > command.getMaxBacklogBytes()) {
       return Optional.of("backlog.max_bytes is reached");
+    }
+    if (isObsolete) {
+      return Optional.of("a later record of the source was committed first");
     }
     if (hasRemovedHolder) {
       return Optional.of("a holder of the events has been removed from the cluster");

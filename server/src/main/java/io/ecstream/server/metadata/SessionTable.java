@@ -41,6 +41,12 @@ final class SessionTable {
             .build());
   }
 
+  /** The earlier incarnation remains the current one. */
+  void refuseSession(String nodeId, long token, String reason) {
+    sessions.put(
+        nodeId, getSession(nodeId).toBuilder().setRefusedToken(token).setRefusal(reason).build());
+  }
+
   /** Ignores every later command of {@code nodeId}, and makes its uncommitted records obsolete. */
   void closeSession(String nodeId) {
     openSession(nodeId, /* token= */ 0, /* maxResultIndexBytes= */ 0);

@@ -16,8 +16,10 @@ import io.ecstream.protocol.v1.OpenProducerResponse;
 import io.ecstream.protocol.v1.Subscription;
 import io.ecstream.server.metadata.command.LimitSets;
 import io.ecstream.server.metadata.command.Outcome;
+import io.ecstream.server.runtime.ClusterVersion;
 import io.ecstream.server.wire.ChangeModel;
 import io.ecstream.server.wire.Command;
+import io.ecstream.server.wire.CommitRecord;
 import io.ecstream.server.wire.OrderedBatch;
 import io.grpc.Status;
 import java.util.List;
@@ -184,6 +186,42 @@ class DelayedCommandTest {
     assertFailure(changeWithoutMinBatch(2, false), Status.Code.OUT_OF_RANGE, "set min_batch");
     assertThat(changeWithoutMinBatch(1, false)).isEqualTo(ordered);
     assertThat(changeModel(3, false)).isInstanceOf(Outcome.Answered.class);
+  }
+
+  @Test
+  void refusedJobUpdateWithoutMinBatchIsNotOrderedOnceNoTokenCanBeKept() {
+    driver.setClusterVersion(ClusterVersion.V6);
+    driver.limits = LimitSets.createCurrent(1 << 30).toBuilder().setMaxPermanentTokens(1).build();
+    changeWithoutMinBatch(1, false);
+    changeWithoutMinBatch(2, true);
+    changeModel(3, false);
+    LongStream.rangeClosed(4, 1030).forEach(token -> changeModel(token, true));
+    Command.Builder delayed = createChange(2, false, driver.state.getOrder().getNextBatch());
+    delayed.getChangeModelBuilder().setLacksClientMinBatch(true).getJobBuilder();
+
+    assertFailure(driver.applyCommand(delayed), Status.Code.OUT_OF_RANGE, "set min_batch");
+  }
+
+  @Test
+  void recordIsRefusedAfterALaterOneOfItsSource() {
+    driver.setClusterVersion(ClusterVersion.V6);
+    driver.openProducer("producer", 0);
+    assertThat(commitRecord(5, 0)).isEqualTo(1);
+
+    assertThat(commitRecord(3, 1)).isEqualTo(1);
+    assertThat(commitRecord(4, 1)).isEqualTo(1);
+    assertThat(commitRecord(6, 1)).isEqualTo(2);
+  }
+
+  /** Returns the number of ordered events. */
+  private long commitRecord(long recordIndex, long sequence) {
+    CommitRecord.Builder record =
+        CommitRecord.newBuilder()
+            .addRanges(MetadataDriver.createRange("producer", 1, sequence, 0))
+            .setMaxBacklogBytes(Long.MAX_VALUE);
+    record.getRecordBuilder().getIdBuilder().setSourceId("node").setIndex(recordIndex);
+    driver.applyCommand(Command.newBuilder().setCommitRecord(record));
+    return driver.state.getOrder().getNextOffset();
   }
 
   @Test

@@ -28,6 +28,7 @@ import io.ecstream.server.wire.WitnessList;
 import io.grpc.Status;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -238,6 +239,61 @@ class MemberChangesTest {
   }
 
   @Test
+  void aFileWithReplacedZonesChangesNone() {
+    openLabelledCluster(MEMBERS);
+    List<Member> renamed = renameZones(labelMembers(MEMBERS), "eu-");
+    tryOpenSession("source-a", renamed, ClusterVersion.V6);
+    assertThat(getMembership().getMembersList()).isEqualTo(renamed);
+    driver.restoreFromSnapshot();
+
+    assertThat(tryOpenSession("sink-b", labelMembers(MEMBERS), ClusterVersion.V6)).isTrue();
+
+    assertThat(getMembership().getMembersList()).isEqualTo(renamed);
+  }
+
+  @Test
+  void aFileThatLacksAMemberOrItsHostChangesNoZone() {
+    openLabelledCluster(MEMBERS);
+    List<Member> renamed = renameZones(labelMembers(MEMBERS), "eu-");
+
+    assertThat(tryOpenSession("sink-b", renamed.subList(1, 5), ClusterVersion.V6)).isTrue();
+    assertThat(tryOpenSession("sink-b", moveFirstMember(renamed), ClusterVersion.V6)).isTrue();
+
+    assertThat(getMembership().getMembersList()).isEqualTo(labelMembers(MEMBERS));
+  }
+
+  @Test
+  void aMovedMemberStartsOnlyWithTheRecordedZones() {
+    openLabelledCluster(MEMBERS);
+    List<Member> renamed = renameZones(labelMembers(MEMBERS), "eu-");
+    tryOpenSession("source-a", renamed, ClusterVersion.V6);
+
+    for (List<Member> outdated : List.of(labelMembers(MEMBERS), MEMBERS)) {
+      assertThat(tryOpenSession("source-a", moveFirstMember(outdated), ClusterVersion.V6))
+          .isFalse();
+      assertThat(driver.state.getSession("source-a").getRefusal())
+          .contains("source-a has moved", "has recorded 'eu-zone-b'");
+    }
+    assertThat(tryOpenSession("source-a", moveFirstMember(renamed), ClusterVersion.V6)).isTrue();
+    assertThat(getMembership().getMembersList()).isEqualTo(moveFirstMember(renamed));
+  }
+
+  @Test
+  void refusesZonesThatPutAPairOfTheLogInOneZone() {
+    List<Member> members =
+        createMembers("source-b", "source-c", "sink-a", "sink-2a", "sink-b", "sink-c");
+    members.forEach(member -> tryOpenSession(member.getId(), members, ClusterVersion.V6));
+    List<Member> reordered = new ArrayList<>(labelMembers(members));
+    Collections.swap(reordered, 3, 4);
+
+    assertThat(tryOpenSession("source-b", reordered, ClusterVersion.V6)).isFalse();
+
+    assertThat(driver.state.getSession("source-b").getRefusal())
+        .contains("[sink-a, sink-2a] form a pair in zone zone-a");
+    assertThat(getMembership().getMembersList()).isEqualTo(members);
+  }
+
+  @Test
   void refusesAChangeAfterWhichAZoneCouldNotBeLost() {
     openSessions();
     tryOpenSession("source-a", labelMembers(MEMBERS), ClusterVersion.V5);
@@ -266,6 +322,23 @@ class MemberChangesTest {
     reportSyncedEvent("source-b");
     assertThat(reportSyncedEvent("sink-a")).isFalse();
     assertThat(reportSyncedEvent("source-c")).isTrue();
+  }
+
+  private void openLabelledCluster(List<Member> members) {
+    members.forEach(
+        member -> tryOpenSession(member.getId(), labelMembers(members), ClusterVersion.V6));
+  }
+
+  private static List<Member> renameZones(List<Member> members, String prefix) {
+    return members.stream()
+        .map(member -> member.toBuilder().setZone(prefix + member.getZone()).build())
+        .toList();
+  }
+
+  private static List<Member> moveFirstMember(List<Member> members) {
+    List<Member> moved = new ArrayList<>(members);
+    moved.set(0, members.getFirst().toBuilder().setAddress("new:1").build());
+    return moved;
   }
 
   private static List<Member> labelMembers(List<Member> members) {

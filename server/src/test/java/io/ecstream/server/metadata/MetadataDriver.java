@@ -14,6 +14,7 @@ import io.ecstream.server.wire.Command;
 import io.ecstream.server.wire.CommandList;
 import io.ecstream.server.wire.CommitRecord;
 import io.ecstream.server.wire.MetadataLimits;
+import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.ProducerRange;
 import io.ecstream.server.wire.Proposal;
 import io.grpc.Status;
@@ -51,6 +52,12 @@ public final class MetadataDriver {
         .setEventCount(1)
         .setCursor(ByteString.copyFrom(new byte[cursorBytes]))
         .build();
+  }
+
+  public void setClusterVersion(int version) {
+    MetadataSnapshot.Builder snapshot = state.toSnapshot().toBuilder();
+    snapshot.getDefinitionBuilder().setFormatVersion(version);
+    state = MetadataState.fromSnapshot(snapshot.build());
   }
 
   public ProducerRegistry getRegistry() {

@@ -8,6 +8,7 @@ import io.ecstream.server.metadata.command.LimitSets;
 import io.ecstream.server.metadata.command.Outcome;
 import io.ecstream.server.metadata.command.PermanentTokens;
 import io.ecstream.server.metadata.order.BatchOrder;
+import io.ecstream.server.runtime.ClusterVersion;
 import io.ecstream.server.wire.ChangeModel;
 import io.ecstream.server.wire.ChangeReceipt;
 import io.ecstream.server.wire.MetadataLimits;
@@ -77,7 +78,8 @@ public final class ModelChanges {
   }
 
   /** Returns {@link Outcome#APPLIED} for an invalid change that no attempt will order. */
-  public Outcome changeModel(ChangeModel command, long backlogBytes, MetadataLimits limits) {
+  public Outcome changeModel(
+      ChangeModel command, long backlogBytes, MetadataLimits limits, int clusterVersion) {
     long token = command.getToken();
     if (refusals.containsToken(token)) {
       return command.getIsInvalid()
@@ -108,8 +110,8 @@ public final class ModelChanges {
       return TableRegistry.UNSAFE_TABLE;
     }
     if (command.getLacksClientMinBatch() && !permanentTokens.tryRecordToken(token, limits)) {
-      if (!command.getIsInvalid() && !command.hasJob()) {
-        // A job update has no min_batch, but applies at most once by its expected_job_epoch.
+      // Before version 6, a job update has no min_batch, and relies on its expected_job_epoch.
+      if (!command.getIsInvalid() && (!command.hasJob() || clusterVersion >= ClusterVersion.V6)) {
         return LimitSets.createRefusal(
             "nothing was changed: the cluster records its limit of %d changes without min_batch; set min_batch, or upgrade the client"
                 .formatted(limits.getMaxPermanentTokens()));

@@ -187,6 +187,9 @@ final class CommandChannel {
           "another process has started as node %s (incarnation %d replaces %d); run one process per node id"
               .formatted(environment.getNodeId(), session.getIncarnation(), incarnation));
     }
+    if (session.getRefusedToken() == token) {
+      throw new FatalNodeException(session.getRefusal());
+    }
     if (retryInterval.tryRestart(nowNanos)) {
       OpenSession.Builder request =
           OpenSession.newBuilder()
