@@ -52,6 +52,9 @@ public record JobDifference(Job previous, Job next) {
     if (previous.optimizer().type() != OptimizerSettings.Type.SGD
         && next.optimizer().type() == OptimizerSettings.Type.SGD) {
       notes.add("discarded the optimizer state, since sgd has none");
+    } else if (previous.optimizer().type() == OptimizerSettings.Type.ADAPTIVE
+        && next.optimizer().type() != OptimizerSettings.Type.ADAPTIVE) {
+      notes.add("discarded the magnitudes of the features, since only adaptive uses them");
     }
     if (!notes.isEmpty()) {
       notes.add(

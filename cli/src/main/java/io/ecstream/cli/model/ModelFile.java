@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.ecstream.config.EnumNames;
 import io.ecstream.config.ModelMessages;
 import io.ecstream.core.model.CategoryMatch;
+import io.ecstream.core.model.ConversionRule;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.HashSettings;
 import io.ecstream.core.model.Job;
@@ -127,8 +128,12 @@ public final class ModelFile {
    * @throws IllegalArgumentException if the file is not a model of {@code job}
    */
   public static Content readModel(Path file, Job job) throws IOException {
+    return readModel(file, job, ConversionRule.WHOLE_STATE);
+  }
+
+  public static Content readModel(Path file, Job job, ConversionRule rule) throws IOException {
     try {
-      return parseContent(MAPPER.readTree(Files.readAllBytes(file)), job);
+      return parseContent(MAPPER.readTree(Files.readAllBytes(file)), job, rule);
     } catch (JsonProcessingException e) {
       String line = e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
       throw new IllegalArgumentException(
@@ -138,7 +143,7 @@ public final class ModelFile {
     }
   }
 
-  private static Content parseContent(JsonNode document, Job job) {
+  private static Content parseContent(JsonNode document, Job job, ConversionRule rule) {
     Learner learner = new Learner(job);
     Coefficients coefficients =
         CoefficientArrays.toMessage(parseCoefficients(document, job)).toBuilder()
@@ -176,7 +181,8 @@ public final class ModelFile {
     model =
         ModelMessages.importModel(
             new Learner(origin), model.getVersion(), coefficients, state.optimizerState());
-    return new Content(learner.convertModel(model, origin, model.getVersion()), nextBatch, state);
+    return new Content(
+        learner.convertModel(model, origin, model.getVersion(), rule), nextBatch, state);
   }
 
   private static JsonNode formatCrosses(Job job) {

@@ -7,6 +7,7 @@ import io.ecstream.core.model.ReferenceRun;
 import io.ecstream.core.numeric.LittleEndian;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -64,9 +65,9 @@ final class ReplayChecker {
     if (results.isEmpty()) {
       return;
     }
-    ReferenceRun reference = run.advanceToBatch(results.getFirst().batch());
-    long version = reference.getModel().getVersion();
-    double[] predictions = processEvents(reference);
+    List<ReferenceRun> references = run.advanceToBatch(results.getFirst().batch());
+    long version = references.getFirst().getModel().getVersion();
+    double[] predictions = selectPredictions(references);
     for (int row = 0; row < predictions.length; row++) {
       Result result = results.get(row);
       if (result.modelVersion() != version) {
@@ -89,6 +90,20 @@ final class ReplayChecker {
 
   long getBatchCount() {
     return batchCount;
+  }
+
+  /** Discards the runs that disagree with the results; if all do, returns the first's values. */
+  private double[] selectPredictions(List<ReferenceRun> references) {
+    double[] actual = results.stream().mapToDouble(Result::prediction).toArray();
+    List<double[]> mismatches = new ArrayList<>();
+    for (ReferenceRun reference : references) {
+      double[] predictions = processEvents(reference);
+      if (!Arrays.equals(predictions, actual)) {
+        mismatches.add(predictions);
+        run.discardRun(reference);
+      }
+    }
+    return mismatches.size() < references.size() ? actual : mismatches.getFirst();
   }
 
   private double[] processEvents(ReferenceRun reference) {

@@ -4,12 +4,14 @@ import com.google.common.collect.Sets;
 import io.ecstream.cli.model.ModelFile;
 import io.ecstream.cli.model.TrainingState;
 import io.ecstream.config.JobFile;
+import io.ecstream.core.model.ConversionRule;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Model;
 import io.ecstream.core.model.ReferenceRun;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -18,14 +20,15 @@ import java.util.TreeSet;
 
 /** A reference run that applies the changes of a {@link RunHistory} at their batch numbers. */
 final class ReplayedRun {
-  private record RollbackTarget(Model model, Job job) {}
+  private interface Change {
+    void applyChange(RunCandidate candidate, ConversionRule rule);
+  }
 
-  private final NavigableMap<Long, Runnable> changesByBatch = new TreeMap<>();
+  private final NavigableMap<Long, Change> changesByBatch = new TreeMap<>();
   private final NavigableMap<Long, Job> jobsByEpoch = new TreeMap<>();
   private final Set<Long> rollbackVersions;
   private final NavigableMap<Long, Job> earlierJobsByEpoch = new TreeMap<>();
-  private final Map<Long, RollbackTarget> targetsByVersion = new HashMap<>();
-  private final ReferenceRun reference;
+  private final List<RunCandidate> candidates = new ArrayList<>();
   private long nextChangeBatch;
   private long firstBatch;
   private long firstOffset;
@@ -33,10 +36,10 @@ final class ReplayedRun {
   ReplayedRun(RunHistory history) throws IOException {
     Job firstJob = JobFile.read(history.jobFile);
     if (history.modelFile == null) {
-      reference = new ReferenceRun(firstJob);
+      candidates.add(new RunCandidate(new ReferenceRun(firstJob)));
       jobsByEpoch.put(0L, firstJob);
     } else {
-      reference = startAtModel(history.modelFile, firstJob);
+      candidates.add(new RunCandidate(startAtModel(history.modelFile, firstJob)));
     }
     NavigableMap<Long, Job> jobsByBatch = new TreeMap<>(Map.of(firstBatch - 1, firstJob));
     for (long batch :
@@ -54,14 +57,16 @@ final class ReplayedRun {
     for (Map.Entry<Long, Path> entry :
         new TreeMap<>(history.importFiles).tailMap(firstBatch).entrySet()) {
       Job job = jobsByBatch.floorEntry(entry.getKey()).getValue();
-      Model model = ModelFile.readModel(entry.getValue(), job).model();
-      addChange(entry.getKey(), () -> reference.restoreModel(model, job));
+      addImport(entry.getKey(), entry.getValue(), job);
     }
     rollbackVersions = Set.copyOf(history.rollbackVersions.values());
     history.rollbackVersions.forEach(
-        (batch, version) -> addChange(batch, () -> rollBackModel(batch, version)));
-    history.freezeBatches.forEach(batch -> addChange(batch, () -> reference.setFrozen(true)));
-    history.unfreezeBatches.forEach(batch -> addChange(batch, () -> reference.setFrozen(false)));
+        (batch, version) ->
+            addChange(batch, (run, rule) -> run.rollBackModel(batch, version, rule)));
+    history.freezeBatches.forEach(
+        batch -> addChange(batch, (run, _) -> run.reference.setFrozen(true)));
+    history.unfreezeBatches.forEach(
+        batch -> addChange(batch, (run, _) -> run.reference.setFrozen(false)));
   }
 
   long getFirstOffset() {
@@ -87,17 +92,25 @@ final class ReplayedRun {
                 : "");
   }
 
-  /** Applies the changes before {@code batch}, and returns the run that is to process it. */
-  ReferenceRun advanceToBatch(long batch) {
-    saveRollbackTarget();
-    for (Map.Entry<Long, Runnable> change = changesByBatch.ceilingEntry(nextChangeBatch);
+  /**
+   * Applies the changes before {@code batch}, and returns the runs that are to process it. They
+   * differ only in their models, and the first has the rules of this release.
+   */
+  List<ReferenceRun> advanceToBatch(long batch) {
+    completeVersion();
+    for (Map.Entry<Long, Change> change = changesByBatch.ceilingEntry(nextChangeBatch);
         change != null && change.getKey() < batch;
         change = changesByBatch.ceilingEntry(nextChangeBatch)) {
-      change.getValue().run();
+      applyChange(change.getValue());
       nextChangeBatch = change.getKey() + 1;
-      saveRollbackTarget();
+      completeVersion();
     }
-    return reference;
+    return candidates.stream().map(candidate -> candidate.reference).toList();
+  }
+
+  /** Discards a run of {@link #advanceToBatch} that disagrees with the results. */
+  void discardRun(ReferenceRun reference) {
+    candidates.removeIf(candidate -> candidate.reference.equals(reference));
   }
 
   private ReferenceRun startAtModel(Path file, Job job) throws IOException {
@@ -121,11 +134,20 @@ final class ReplayedRun {
     return run;
   }
 
+  private void addImport(long batch, Path file, Job job) throws IOException {
+    Model whole = ModelFile.readModel(file, job, ConversionRule.WHOLE_STATE).model();
+    Model partial = ModelFile.readModel(file, job, ConversionRule.SQUARED_SUMS).model();
+    addChange(
+        batch,
+        (run, rule) ->
+            run.reference.restoreModel(rule == ConversionRule.WHOLE_STATE ? whole : partial, job));
+  }
+
   /** Returns the new job. */
   private Job addJobUpdate(long batch, Path file) {
     Job job = JobFile.read(file);
     jobsByEpoch.put(jobsByEpoch.lastKey() + 1, job);
-    addChange(batch, () -> reference.updateJob(job));
+    addChange(batch, (run, rule) -> run.reference.updateJob(job, rule));
     return job;
   }
 
@@ -143,34 +165,35 @@ final class ReplayedRun {
     // The first read has converted the state to the preceding optimizer.
     Model model = ModelFile.readModel(file, job).model();
     jobsByEpoch.put(jobsByEpoch.lastKey() + 1, job);
-    addChange(batch, () -> reference.promoteModel(model, job));
+    addChange(batch, (run, _) -> run.reference.promoteModel(model, job));
     return job;
   }
 
-  private void addChange(long batch, Runnable change) {
+  private void addChange(long batch, Change change) {
     if (batch >= firstBatch && changesByBatch.put(batch, change) != null) {
       throw new IllegalArgumentException(
           "two changes have batch %d; give each the number that it printed".formatted(batch));
     }
   }
 
-  private void saveRollbackTarget() {
-    Model model = reference.getModel();
-    if (rollbackVersions.contains(model.getVersion())
-        && !targetsByVersion.containsKey(model.getVersion())) {
-      targetsByVersion.put(
-          model.getVersion(),
-          new RollbackTarget(model.detachTable(), reference.getLearner().getJob()));
+  private void applyChange(Change change) {
+    for (RunCandidate candidate : List.copyOf(candidates)) {
+      RunCandidate copy = candidate.copyCandidate();
+      change.applyChange(candidate, ConversionRule.WHOLE_STATE);
+      change.applyChange(copy, ConversionRule.SQUARED_SUMS);
+      candidates.add(copy);
     }
   }
 
-  private void rollBackModel(long batch, long version) {
-    RollbackTarget target = targetsByVersion.get(version);
-    if (target == null) {
-      throw new IllegalArgumentException(
-          "the replay has not computed version %d before the rollback at batch %d; pass a --model from before that version or after the rollback"
-              .formatted(version, batch));
+  /** Merges equal candidates, and saves a version that a rollback needs. */
+  private void completeVersion() {
+    for (int index = candidates.size() - 1; index > 0; index--) {
+      if (candidates.subList(0, index).stream().anyMatch(candidates.get(index)::hasSameState)) {
+        candidates.remove(index);
+      }
     }
-    reference.restoreModel(target.model(), target.job());
+    if (rollbackVersions.contains(candidates.getFirst().reference.getModel().getVersion())) {
+      candidates.forEach(RunCandidate::saveRollbackTarget);
+    }
   }
 }

@@ -6,6 +6,12 @@ import io.ecstream.cli.CommandResult;
 import io.ecstream.cli.FileRotation;
 import io.ecstream.cli.JavaProcess;
 import io.ecstream.cli.csv.ResultFormat;
+import io.ecstream.config.JobFile;
+import io.ecstream.core.model.ConversionRule;
+import io.ecstream.core.model.Job;
+import io.ecstream.core.model.Model;
+import io.ecstream.core.model.ReferenceRun;
+import io.ecstream.core.numeric.LittleEndian;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -103,6 +109,53 @@ class ReplayCommandTest {
 
     assertThat(runReplay(prefix).errors()).contains("has no result (stream 'b', event_id 2");
     assertThat(runReplay(prefix, "--partial").exitCode()).isZero();
+  }
+
+  /** The cluster reaches version 6 between two of the changes, or before or after all of them. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void acceptsTheConversionRuleOfEitherClusterVersion(int earlierChangeCount) throws IOException {
+    String job = "features: [{name: x}]\noptimizer: {type: adaptive, learning_rate: %s}";
+    Job firstJob = JobFile.parseText(job.formatted(0.1));
+    ReferenceRun run = new ReferenceRun(firstJob);
+    StringBuilder input = new StringBuilder("event_id,label,x\n");
+    StringBuilder results = new StringBuilder(RESULT_HEADER);
+    Model rollbackTarget = run.getModel();
+    int offset = 0;
+    for (int batch = 0; batch < 200; batch++) {
+      ConversionRule rule =
+          batch / 50 > earlierChangeCount
+              ? ConversionRule.WHOLE_STATE
+              : ConversionRule.SQUARED_SUMS;
+      rollbackTarget = batch == 40 ? run.getModel() : rollbackTarget;
+      if (batch == 50 || batch == 100) {
+        run.updateJob(JobFile.parseText(job.formatted(batch / 100.0)), rule);
+      } else if (batch == 150) {
+        run.restoreModel(rollbackTarget, firstJob, rule);
+      } else {
+        double[] predictions =
+            run.processBatch(
+                LittleEndian.encodeDoubles(0.001),
+                LittleEndian.encodeDoubles(batch % 2),
+                LittleEndian.encodeDoubles());
+        input.append("%d,%d,0.001\n".formatted(offset, batch % 2));
+        results.append(
+            "%1$d,%2$d,%2$d,default,%1$d,%3$d,%4$s\n"
+                .formatted(offset++, batch, batch % 2, predictions[0]));
+      }
+    }
+    String[] arguments = {
+      "--input=" + writeFile("a.csv", input.toString()),
+      "--job-update=50=" + writeFile("second.yaml", job.formatted(0.5)),
+      "--job-update=100=" + writeFile("third.yaml", job.formatted(1.0)),
+      "--rollback=150=40"
+    };
+
+    CommandResult result = runJob(job.formatted(0.1), results.toString(), arguments);
+    assertThat(result.exitCode()).as(result.errors()).isZero();
+    String altered = results.toString().replaceFirst(",0\\.\\d+\n$", ",0.25\n");
+    assertThat(runJob(job.formatted(0.1), altered, arguments).errors())
+        .contains("offset 196: probability is 0.25");
   }
 
   @Test

@@ -55,6 +55,35 @@ record AdaptiveOptimizer(double learningRate, double l2) implements Optimizer {
     state[index] = squaredSum;
   }
 
+  /** A shift gives upper bounds, since magnitudes that seem to grow would shrink the weight. */
+  @Override
+  public void convertState(
+      Model source, int sourceIndex, double[] state, int index, double factor, double shift) {
+    int sourceCount = source.getCoefficients().length;
+    double logarithm = source.getOptimizerState()[sourceCount + sourceIndex];
+    double scale = source.getOptimizerState()[2 * sourceCount + sourceIndex];
+    if (scale > 0 && (Math.abs(factor) != 1 || shift != 0)) {
+      double typical = FeatureMagnitudes.invertLogarithm(logarithm);
+      logarithm = FeatureMagnitudes.computeLogarithm(convertMagnitude(typical, factor, shift));
+      logarithm = Math.clamp(logarithm, -MAX_LOGARITHM, MAX_LOGARITHM);
+      // Below 1 the scale is the largest value, which a scale from 1 on does not record.
+      double largest = scale < 1 ? scale : scale * SCALE_TOLERANCE;
+      scale =
+          Math.max(
+              convertMagnitude(scale, factor, shift),
+              Math.clamp(convertMagnitude(largest, factor, shift), MIN_SCALE, 1));
+    }
+    int count = state.length / getVariableCount();
+    state[count + index] = logarithm;
+    state[2 * count + index] = scale;
+  }
+
+  private static double convertMagnitude(double magnitude, double factor, double shift) {
+    return Math.min(
+        Math.min(magnitude, Double.MAX_VALUE) * Math.abs(factor) + Math.abs(shift),
+        Double.MAX_VALUE);
+  }
+
   @Override
   public void validateState(double[] state) {
     int count = state.length / getVariableCount();

@@ -80,7 +80,13 @@ final class FeatureMagnitudes {
         - Double.MAX_EXPONENT;
   }
 
-  /** Inverts the logarithm of this class, which is linear between powers of two. */
+  /** Returns the binary logarithm of this class, which is linear between powers of two. */
+  static double computeLogarithm(double magnitude) {
+    int exponent = Math.getExponent(magnitude);
+    return exponent + (Math.scalb(magnitude, -exponent) - 1);
+  }
+
+  /** Inverts {@link #computeLogarithm}. */
   static double invertLogarithm(double logarithm) {
     double exponent = Math.floor(logarithm);
     return Math.scalb(1 + (logarithm - exponent), (int) exponent);

@@ -28,6 +28,16 @@ record FtrlOptimizer(double learningRate, double l1, double l2) implements Optim
             - Math.signum(value) * penaltyFactor * l1;
   }
 
+  /** Under l1, a weight of 0 does not determine its z. */
+  @Override
+  public void convertState(
+      Model source, int sourceIndex, double[] state, int index, double factor, double shift) {
+    boolean isIntercept = index == state.length / 2 - 1;
+    if (source.getCoefficients()[sourceIndex] == 0 && !isIntercept) {
+      state[index] = Math.clamp(source.getOptimizerState()[sourceIndex] * factor, -l1, l1);
+    }
+  }
+
   @Override
   public void applyUpdate(
       double[] coefficients,

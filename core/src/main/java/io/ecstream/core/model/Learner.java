@@ -288,7 +288,11 @@ public final class Learner {
 
   /** Converts {@code model}, which belongs to {@code sourceJob}, to this job. */
   public Model convertModel(Model model, Job sourceJob, long version) {
-    return new ModelConverter(model, sourceJob, job).convertModel(version, emptyTable);
+    return convertModel(model, sourceJob, version, ConversionRule.WHOLE_STATE);
+  }
+
+  public Model convertModel(Model model, Job sourceJob, long version, ConversionRule rule) {
+    return new ModelConverter(model, sourceJob, job, rule).convertModel(version, emptyTable);
   }
 
   /**

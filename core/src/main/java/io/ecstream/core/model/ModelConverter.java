@@ -12,13 +12,15 @@ final class ModelConverter {
   private final Model model;
   private final Job source;
   private final Job target;
+  private final ConversionRule rule;
   private final Optimizer sourceOptimizer;
   private final Optimizer targetOptimizer;
   private final double maxCoefficient;
   private final double[] coefficients;
   private final double[] state;
 
-  ModelConverter(Model model, Job source, Job target) {
+  ModelConverter(Model model, Job source, Job target, ConversionRule rule) {
+    this.rule = rule;
     this.model = model;
     this.source = source;
     this.target = target;
@@ -43,17 +45,19 @@ final class ModelConverter {
       Feature previous = source.features().get(sourceIndex);
       Feature next = target.features().get(index);
       double weight = model.getCoefficients()[sourceIndex];
+      double shift = divideSaturating(next.offset() - previous.offset(), next.scale());
       setCoefficient(
           sourceIndex,
           index,
           weight * divideSaturating(next.scale(), previous.scale()),
-          divideSaturating(previous.scale(), next.scale()));
+          divideSaturating(previous.scale(), next.scale()),
+          shift);
       if (next.offset() != previous.offset()) {
-        double shift = divideSaturating(next.offset() - previous.offset(), previous.scale());
-        intercept = Math.clamp(intercept + weight * shift, -maxCoefficient, maxCoefficient);
+        double sourceShift = divideSaturating(next.offset() - previous.offset(), previous.scale());
+        intercept = Math.clamp(intercept + weight * sourceShift, -maxCoefficient, maxCoefficient);
       }
     }
-    setCoefficient(source.getFeatureCount(), target.getFeatureCount(), intercept, 1);
+    setCoefficient(source.getFeatureCount(), target.getFeatureCount(), intercept, 1, 0);
     return new Model(
         version,
         coefficients,
@@ -61,11 +65,13 @@ final class ModelConverter {
         source.hasSameHashLayout(target) ? model.getHashedWeights() : emptyTable);
   }
 
-  /** {@code gradientFactor} is the ratio of the coefficient's gradients in target and source. */
-  private void setCoefficient(int sourceIndex, int index, double value, double gradientFactor) {
+  /** A standardized value x of the source is {@code x * gradientFactor - shift} in the target. */
+  private void setCoefficient(
+      int sourceIndex, int index, double value, double gradientFactor, double shift) {
     coefficients[index] = Math.clamp(value, -maxCoefficient, maxCoefficient);
     double[] sourceState = model.getOptimizerState();
     if (gradientFactor == 1
+        && (shift == 0 || rule == ConversionRule.SQUARED_SUMS)
         && coefficients[index] == model.getCoefficients()[sourceIndex]
         && sourceOptimizer.equals(targetOptimizer)) {
       for (int variable = 0; variable < state.length / coefficients.length; variable++) {
@@ -78,6 +84,10 @@ final class ModelConverter {
         sourceOptimizer.getSquaredSum(sourceState, sourceIndex) * gradientFactor * gradientFactor;
     targetOptimizer.setState(
         state, index, coefficients[index], Math.min(squaredSum, MAX_SQUARED_SUM));
+    if (rule == ConversionRule.WHOLE_STATE
+        && source.optimizer().type() == target.optimizer().type()) {
+      targetOptimizer.convertState(model, sourceIndex, state, index, gradientFactor, shift);
+    }
   }
 
   private static double divideSaturating(double dividend, double divisor) {

@@ -29,6 +29,15 @@ interface Optimizer {
   /** Sets the state from which one coefficient continues at {@code value}. */
   void setState(double[] state, int index, double value, double squaredSum);
 
+  /**
+   * Completes {@link #setState} with the other variables of a coefficient that an optimizer of the
+   * same type has trained.
+   *
+   * @param factor with {@code shift}: the feature's values x have become {@code x * factor - shift}
+   */
+  default void convertState(
+      Model source, int sourceIndex, double[] state, int index, double factor, double shift) {}
+
   /** Throws {@link IllegalArgumentException} for a value other than a sum of squares. */
   default void validateState(double[] state) {}
 

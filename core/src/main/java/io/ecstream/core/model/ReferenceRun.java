@@ -38,11 +38,15 @@ public final class ReferenceRun {
   }
 
   /** Replaces the job, and converts the model to it. */
-  public synchronized void updateJob(Job job) {
+  public void updateJob(Job job) {
+    updateJob(job, ConversionRule.WHOLE_STATE);
+  }
+
+  public synchronized void updateJob(Job job, ConversionRule rule) {
     Job previous = learner.getJob();
     previous.validateComputationSuccessor(job);
     learner = new Learner(job);
-    restoreModel(model, previous);
+    restoreModel(model, previous, rule);
   }
 
   /** Replaces the job, and makes {@code promoted}, which belongs to it, the next version. */
@@ -52,8 +56,19 @@ public final class ReferenceRun {
   }
 
   /** Makes {@code saved}, which belongs to {@code savedJob}, the next version. */
-  public synchronized void restoreModel(Model saved, Job savedJob) {
-    model = learner.convertModel(saved, savedJob, model.getVersion() + 1);
+  public void restoreModel(Model saved, Job savedJob) {
+    restoreModel(saved, savedJob, ConversionRule.WHOLE_STATE);
+  }
+
+  public synchronized void restoreModel(Model saved, Job savedJob, ConversionRule rule) {
+    model = learner.convertModel(saved, savedJob, model.getVersion() + 1, rule);
+  }
+
+  /** Returns a run that continues from the current state, independently of this one. */
+  public synchronized ReferenceRun copyRun() {
+    ReferenceRun copy = new ReferenceRun(learner.getJob(), model.detachTable());
+    copy.setFrozen(isFrozen);
+    return copy;
   }
 
   public synchronized void setFrozen(boolean isFrozen) {

@@ -10,10 +10,12 @@ import io.ecstream.core.RowDistribution;
 import io.ecstream.packing.FloatMatrix;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.DoubleUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AdaptiveOptimizerTest {
@@ -63,6 +65,57 @@ class AdaptiveOptimizerTest {
     run.importCoefficients(new double[] {5e-3, 0});
     trainBatches(3, 5, x -> x * 1000);
     assertThat(getWeight()).isCloseTo(5e-3, within(1.5e-3));
+  }
+
+  @Test
+  void keepsTheWholeStateWhenTheLearningRateChanges() {
+    trainBatches(300, 1, x -> x * 1e-3);
+    double[] state = run.getModel().getOptimizerState();
+    ReferenceRun earlierRun = run.copyRun();
+    Job job = createJob(1, Loss.LOGISTIC, new OptimizerSettings(SETTINGS.type(), 0.21, 0, 0, 100));
+    run.updateJob(job);
+    earlierRun.updateJob(job, ConversionRule.SQUARED_SUMS);
+    assertThat(run.getModel().getOptimizerState()).isEqualTo(state);
+    assertThat(earlierRun.getModel().getOptimizerState())
+        .containsExactly(state[0], state[1], 0, 0, 0, 0);
+  }
+
+  /** The values first have the deviation {@code factor}, and then 100 times as much. */
+  @ParameterizedTest
+  @CsvSource({
+    "1e-3, 0, 2",
+    "1e-3, 0, -0.5",
+    "1e-3, 1e-3, 1",
+    "1e-3, 0, 1e-3",
+    "1e-3, 0, 1e-6",
+    "1, 0, 1e3",
+    "1, 0, 1e-3",
+    "1e3, 0, 1e3",
+    "1e3, 0, 1e6"
+  })
+  void keepsTheWeightAndFollowsGrowthAfterAnotherScaling(
+      double factor, double offset, double scale) {
+    trainBatches(300, 1, x -> x * factor);
+    updateScaling(offset, scale);
+    trainBatches(3, 1, x -> (x * factor - offset) / scale);
+    assertThat(getWeight() * factor / scale).isCloseTo(1, within(0.2));
+    trainBatches(300, 1, x -> (100 * x * factor - offset) / scale);
+    assertThat(100 * getWeight() * factor / scale).isBetween(0.5, 3.0);
+  }
+
+  /** The intercept compensates the offset, so a smaller weight would change every prediction. */
+  @Test
+  void keepsTheWeightOfASmallFeatureAfterADistantOffset() {
+    trainBatches(300, 1, x -> x * 1e-3);
+    double weight = getWeight();
+    updateScaling(0.5, 1);
+    trainBatches(1, 1, x -> x * 1e-3 - 0.5);
+    assertThat(getWeight()).isCloseTo(weight, within(1.0));
+  }
+
+  private void updateScaling(double offset, double scale) {
+    run.updateJob(
+        Job.withDefaults(List.of(new Feature("x0", offset, scale))).withOptimizer(SETTINGS));
   }
 
   @Test

@@ -67,6 +67,21 @@ class ModelConverterTest {
   }
 
   @Test
+  void ftrlKeepsTheLinearTermOfAWeightOfZero() {
+    Job job = createJob(OptimizerSettings.Type.FTRL, 0.1, X, Y);
+    ReferenceRun run =
+        new ReferenceRun(
+            job.withOptimizer(new OptimizerSettings(OptimizerSettings.Type.FTRL, 0.1, 5, 0, 100)));
+    processRow(run, 1, 1, 9, 1);
+    assertThat(run.getModel().getOptimizerState()).startsWith(-2, -4);
+    run.updateJob(
+        job.withOptimizer(new OptimizerSettings(OptimizerSettings.Type.FTRL, 0.2, 3, 0, 100)));
+    assertThat(run.getModel().getOptimizerState()).startsWith(-2, -3);
+    processRow(run, 1, 0, 1, 1);
+    assertThat(run.getModel().getCoefficients()).startsWith(0, 0);
+  }
+
+  @Test
   void extremeScalingsLeaveEveryValueFinite() {
     double[] extremes = {Double.MIN_VALUE, 1e-200, 1, -1e200, Double.MAX_VALUE, -Double.MAX_VALUE};
     SplittableRandom random = new SplittableRandom(1);
@@ -75,7 +90,7 @@ class ModelConverterTest {
       Feature x = new Feature("x", extremes[random.nextInt(6)], extremes[random.nextInt(6)]);
       run.updateJob(
           createJob(
-              List.of(OptimizerSettings.Type.values()).get(random.nextInt(3)),
+              List.of(OptimizerSettings.Type.values()).get(random.nextInt(4)),
               random.nextBoolean() ? 1e-20 : 1e20,
               x,
               Y));

@@ -3,6 +3,7 @@ package io.ecstream.server.admin;
 import com.google.protobuf.ByteString;
 import io.ecstream.config.JobFile;
 import io.ecstream.config.ModelMessages;
+import io.ecstream.core.model.ConversionRule;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
@@ -185,8 +186,9 @@ public final class ChangeRequests {
     long epoch = jobs.getLatestEpoch();
     Learner learner = getLatestLearner();
     Learner origin = jobs.findLearner(request.getJobEpoch());
+    ConversionRule rule = getConversionRule();
     Supplier<Supplier<Model>> reader =
-        () -> captureFailure(() -> readImport(request, origin, learner, epoch));
+        () -> captureFailure(() -> readImport(request, origin, learner, epoch, rule));
     Consumer<Supplier<Model>> completion =
         model -> submitChange(call, epoch, () -> createImport(request, learner, model.get()));
     if (learner.hasHashedColumns()) {
@@ -288,14 +290,24 @@ public final class ChangeRequests {
     JobEntry.Builder entry =
         JobCodec.encodeJob(job, keepsNames ? jobs.getFeaturesEpoch(epoch) : epoch + 1).toBuilder();
     entry.getDescriptionBuilder().setMaxRequestEvents(maxRequestEvents);
-    return entry.build();
+    return entry.setConvertsWholeState(getConversionRule() == ConversionRule.WHOLE_STATE).build();
+  }
+
+  private ConversionRule getConversionRule() {
+    return replica.getState().getClusterVersion() >= ClusterVersion.V6
+        ? ConversionRule.WHOLE_STATE
+        : ConversionRule.SQUARED_SUMS;
   }
 
   /**
    * Returns the model of {@code request} for {@code learner}, which has the job of {@code epoch}.
    */
   private static Model readImport(
-      ImportModelRequest request, @Nullable Learner origin, Learner learner, long epoch) {
+      ImportModelRequest request,
+      @Nullable Learner origin,
+      Learner learner,
+      long epoch,
+      ConversionRule rule) {
     if (origin == null
         || !origin.getJob().features().equals(learner.getJob().features())
         || !origin.getJob().hashing().equals(learner.getJob().hashing())) {
@@ -308,7 +320,7 @@ public final class ChangeRequests {
     Model model =
         ModelMessages.importModel(
             owner, 0, request.getCoefficients(), request.getOptimizerStateList());
-    return learner.convertModel(model, owner.getJob(), 0);
+    return learner.convertModel(model, owner.getJob(), 0, rule);
   }
 
   private ChangeModel.Builder createImport(
@@ -327,7 +339,8 @@ public final class ChangeRequests {
     Model model = ModelCodec.readModel(saved, origin);
     return setRestoredModel(
         createCommand(ChangeKind.CHANGE_KIND_ROLLBACK),
-        getLatestLearner().convertModel(model, origin.getJob(), model.getVersion()));
+        getLatestLearner()
+            .convertModel(model, origin.getJob(), model.getVersion(), getConversionRule()));
   }
 
   private static ChangeModel.Builder setRestoredModel(ChangeModel.Builder command, Model model) {

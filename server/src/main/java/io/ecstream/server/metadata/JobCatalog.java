@@ -4,6 +4,7 @@ import com.google.common.base.Preconditions;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.ecstream.config.JobDescriptions;
+import io.ecstream.core.model.ConversionRule;
 import io.ecstream.core.model.FeatureMapping;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
@@ -68,6 +69,13 @@ public final class JobCatalog {
   /** Every job from that of the checkpoint to the latest is available. */
   public Learner getLearner(long epoch) {
     return Preconditions.checkNotNull(findLearner(epoch), "job epoch %s is not kept", epoch);
+  }
+
+  /** Returns the rule of the job update to {@code epoch}, which must be kept and above 0. */
+  public ConversionRule getConversionRule(long epoch) {
+    return Preconditions.checkNotNull(table.get().findEntry(epoch)).getConvertsWholeState()
+        ? ConversionRule.WHOLE_STATE
+        : ConversionRule.SQUARED_SUMS;
   }
 
   /** Returns what clients see of a kept job. Its request size is the one that its update stored. */

@@ -114,6 +114,7 @@ public final class ScoringPipeline {
         new UpdateChain(
             environment,
             jobs::getLearner,
+            jobs::getConversionRule,
             loader,
             ModelCodec.readModel(start, learner),
             dataPieceCount,

@@ -1,6 +1,7 @@
 package io.ecstream.server.scoring;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.core.model.ConversionRule;
 import io.ecstream.core.model.Gradient;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
@@ -38,6 +39,7 @@ final class UpdateChain {
 
   private final Environment environment;
   private final LongFunction<Learner> learnersByEpoch;
+  private final LongFunction<ConversionRule> rulesByEpoch;
   private final ModelLoader loader;
   private final int dataPieceCount;
   private final ScoringMetrics metrics;
@@ -52,12 +54,14 @@ final class UpdateChain {
   UpdateChain(
       Environment environment,
       LongFunction<Learner> learnersByEpoch,
+      LongFunction<ConversionRule> rulesByEpoch,
       ModelLoader loader,
       Model model,
       int dataPieceCount,
       ScoringMetrics metrics) {
     this.environment = environment;
     this.learnersByEpoch = learnersByEpoch;
+    this.rulesByEpoch = rulesByEpoch;
     this.loader = loader;
     this.model = model;
     this.dataPieceCount = dataPieceCount;
@@ -120,7 +124,10 @@ final class UpdateChain {
     Learner learner = learnersByEpoch.apply(jobEpoch);
     if (task.entry.getChangeKind() == ChangeKind.CHANGE_KIND_JOB_UPDATE) {
       return learner.convertModel(
-          model, learnersByEpoch.apply(jobEpoch - 1).getJob(), model.getVersion() + 1);
+          model,
+          learnersByEpoch.apply(jobEpoch - 1).getJob(),
+          model.getVersion() + 1,
+          rulesByEpoch.apply(jobEpoch));
     }
     if (!task.entry.getRestoredModel().isEmpty()) {
       return Model.fromBytes(task.entry.getRestoredModel().asReadOnlyByteBuffer())

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.core.coding.ErasureCode;
+import io.ecstream.core.model.ConversionRule;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Gradient;
 import io.ecstream.core.model.Job;
@@ -105,6 +106,7 @@ class UpdateChainTest {
     return new UpdateChain(
         process,
         _ -> learner,
+        _ -> ConversionRule.WHOLE_STATE,
         model -> model,
         learner.createInitialModel(),
         DATA_PIECE_COUNT,
