@@ -24,7 +24,11 @@ public final class EventCsvReader implements Closeable {
   /** Events that are not yet returned, the first of which has {@code startIndex}. */
   @SuppressWarnings("ArrayRecordComponent")
   private record PendingBlock(
-      long startIndex, EventColumns events, double[] epochSeconds, long[] lines) {
+      long startIndex,
+      EventColumns events,
+      double[] epochSeconds,
+      long[] lines,
+      List<RowIdentity> identities) {
     long getEndIndex() {
       return startIndex + Columns.countEvents(events);
     }
@@ -51,6 +55,8 @@ public final class EventCsvReader implements Closeable {
   private @Nullable CsvException failure;
   private double[] epochSeconds = {};
   private long[] lines = {};
+  private List<RowIdentity> identities = List.of();
+  private @Nullable Function<CsvRow, RowIdentity> identityParser;
   private long pendingBytes;
   private long unterminatedLine;
   private boolean isMinusOneLabelKnown;
@@ -150,6 +156,19 @@ public final class EventCsvReader implements Closeable {
     sequencer = parser.createSequencer(prefix);
   }
 
+  /**
+   * Background threads apply {@code function} to each row. Call this before {@link #readEvents}.
+   */
+  public void setIdentityParser(Function<CsvRow, RowIdentity> function) {
+    Preconditions.checkState(blocks == null, "readEvents was called");
+    identityParser = function;
+  }
+
+  /** Returns the identities of the rows at {@link #getLines}, and maybe of others, in order. */
+  public List<RowIdentity> getIdentities() {
+    return identities;
+  }
+
   /** Returns whether rows of empty values can be events, which the job of {@link #open} decides. */
   public boolean readsEmptyRows() {
     return readsEmptyRows;
@@ -167,7 +186,7 @@ public final class EventCsvReader implements Closeable {
       if (rows == null) {
         return null;
       }
-      ParsedBlock block = parser.parseBlock(rows);
+      ParsedBlock block = parser.parseBlock(rows, null);
       EventColumns events = Columns.removeRows(block.events(), block.emptyRows());
       if (Columns.countEvents(events) > 0) {
         return events;
@@ -219,6 +238,7 @@ public final class EventCsvReader implements Closeable {
     }
     pendingBytes -= next.events().getSerializedSize();
     lines = next.lines();
+    identities = next.identities();
     if (failure == null || next.getEndIndex() <= sequencer.getNonemptyEndIndex()) {
       epochSeconds = next.epochSeconds();
       return next.events();
@@ -237,7 +257,8 @@ public final class EventCsvReader implements Closeable {
 
   private void loadPendingBlocks(boolean waitsForInput) throws InterruptedException {
     if (blocks == null) {
-      blocks = new BlockPipeline<>(this::readRowBlock, parser::parseBlock);
+      blocks =
+          new BlockPipeline<>(this::readRowBlock, rows -> parser.parseBlock(rows, identityParser));
     }
     while (failure == null && needsNextBlock() && (waitsForInput || blocks.hasConvertedBlock())) {
       try {
@@ -276,7 +297,9 @@ public final class EventCsvReader implements Closeable {
     if (Columns.countEvents(events) > 0) {
       unterminatedLine = block.unterminatedLine();
       long[] eventLines = selectEventLines(block, Columns.countEvents(events));
-      pendingBlocks.add(new PendingBlock(startIndex, events, block.epochSeconds(), eventLines));
+      pendingBlocks.add(
+          new PendingBlock(
+              startIndex, events, block.epochSeconds(), eventLines, block.identities()));
       pendingBytes += events.getSerializedSize();
     }
   }

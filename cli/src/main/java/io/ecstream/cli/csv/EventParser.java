@@ -9,11 +9,13 @@ import io.ecstream.protocol.EventValidator;
 import io.ecstream.protocol.InvalidEventException;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.JobDescription;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -31,6 +33,7 @@ final class EventParser {
    * @param minusOneLine the first line with the binary label -1, or 0
    * @param unterminatedLine the line of the last event if no line break follows it, or 0
    * @param lines the line of each event
+   * @param identities that of each parsed row; empty without an identity parser
    * @param sums covers the numeric features and the label
    * @param emptyRows the events that are rows of empty values
    * @param emptyIdLinesByRow the events whose field in the id column is empty; their id is 0
@@ -44,6 +47,7 @@ final class EventParser {
       long minusOneLine,
       long unterminatedLine,
       long[] lines,
+      List<RowIdentity> identities,
       TotalsSumCheck.Block sums,
       BitSet emptyRows,
       NavigableMap<Integer, Long> emptyIdLinesByRow,
@@ -58,6 +62,7 @@ final class EventParser {
           minusOneLine,
           0,
           Arrays.copyOf(lines, row),
+          identities,
           sums,
           emptyRows,
           emptyIdLinesByRow,
@@ -117,7 +122,9 @@ final class EventParser {
     return featureParser.hasCategory(fields);
   }
 
-  ParsedBlock parseBlock(UnparsedRows block) {
+  ParsedBlock parseBlock(
+      UnparsedRows block, @Nullable Function<CsvRow, RowIdentity> identityParser) {
+    List<RowIdentity> identities = new ArrayList<>();
     EventCollector collector = new EventCollector();
     CsvException failure = null;
     try {
@@ -128,6 +135,9 @@ final class EventParser {
               requireNoNul(row);
             }
             collector.addRow(row);
+            if (identityParser != null) {
+              identities.add(identityParser.apply(row));
+            }
           });
     } catch (CsvException e) {
       // The other fields of a row of totals may be invalid too.
@@ -140,6 +150,7 @@ final class EventParser {
         collector.minusOneLine,
         collector.lastLine == block.getUnterminatedLine() ? collector.lastLine : 0,
         collector.lines.build().toArray(),
+        identities,
         collector.sums,
         collector.emptyRows,
         collector.emptyIdLinesByRow,
