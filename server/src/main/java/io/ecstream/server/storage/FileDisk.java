@@ -20,8 +20,10 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -35,11 +37,21 @@ public final class FileDisk implements Disk, Closeable {
   private static final String LOCK_FILE_NAME = "storage.lock";
   private static final byte[] ZERO_BLOCK = new byte[BLOCK_BYTES];
 
+  /**
+   * A backlog has more files than a process has descriptors. Files that are in use or have an
+   * unsynced write stay open beyond this count.
+   */
+  static final int MAX_DESCRIPTOR_COUNT = 32;
+
   private final Path directory;
   private final FileStore fileStore;
   private final OpenFile lockFile;
   private final Set<OpenOption> openOptions;
   private final Map<String, OpenFile> openFiles = new ConcurrentHashMap<>();
+
+  /** The files that may have a descriptor, in the order of its opening. Guarded by itself. */
+  private final Queue<OpenFile> filesWithDescriptor = new ArrayDeque<>();
+
   private final TransferBuffers writeBuffers = TransferBuffers.FOR_WRITES;
   private final TransferBuffers readBuffers = TransferBuffers.FOR_READS;
 
@@ -81,21 +93,31 @@ public final class FileDisk implements Disk, Closeable {
   public void deleteFile(String fileName) throws IOException {
     OpenFile file = openFiles.remove(fileName);
     if (file != null) {
-      file.getChannel().close();
+      file.close();
     }
     Files.deleteIfExists(directory.resolve(fileName));
   }
 
   @Override
   public long getFileBytes(String fileName) throws IOException {
-    return getFile(fileName).getChannel().size();
+    return getFile(fileName).useChannel(FileChannel::size);
   }
 
   @Override
   public void write(String fileName, long position, List<ByteString> parts) throws IOException {
     OpenFile file = getFile(fileName);
-    file.verifySize();
-    FileChannel channel = file.getChannel();
+    file.recordWriteStart();
+    file.recordWriteEnd(
+        file.useChannel(
+            channel -> {
+              file.verifySize(channel.size());
+              return writeParts(channel, position, parts);
+            }));
+  }
+
+  /** Returns the position after the padded parts. */
+  private long writeParts(FileChannel channel, long position, List<ByteString> parts)
+      throws IOException {
     ByteBuffer buffer = writeBuffers.acquireBuffer();
     try {
       long nextPosition = position;
@@ -110,7 +132,7 @@ public final class FileDisk implements Disk, Closeable {
         }
       }
       buffer.put(ZERO_BLOCK, 0, Disk.roundUpToBlock(buffer.position()) - buffer.position());
-      file.recordWriteEnd(nextPosition + writeBuffer(channel, nextPosition, buffer));
+      return nextPosition + writeBuffer(channel, nextPosition, buffer);
     } finally {
       writeBuffers.releaseBuffer(buffer);
     }
@@ -118,7 +140,12 @@ public final class FileDisk implements Disk, Closeable {
 
   @Override
   public ByteString read(String fileName, long position, int byteCount) throws IOException {
-    FileChannel channel = getFile(fileName).getChannel();
+    return getFile(fileName)
+        .useChannel(channel -> readRange(channel, fileName, position, byteCount));
+  }
+
+  private ByteString readRange(FileChannel channel, String fileName, long position, int byteCount)
+      throws IOException {
     byte[] bytes = new byte[byteCount];
     ByteBuffer buffer = readBuffers.acquireBuffer();
     try {
@@ -145,7 +172,7 @@ public final class FileDisk implements Disk, Closeable {
   @Override
   public void syncFile(String fileName) throws IOException {
     OpenFile file = getFile(fileName);
-    file.getChannel().force(/* metaData= */ false);
+    file.syncData();
     file.verifyPath();
   }
 
@@ -168,9 +195,9 @@ public final class FileDisk implements Disk, Closeable {
   /** Closes every file and unlocks the directory. */
   @Override
   public void close() throws IOException {
-    try (var _ = lockFile.getChannel()) {
+    try (lockFile) {
       for (OpenFile file : openFiles.values()) {
-        file.getChannel().close();
+        file.close();
       }
     }
   }
@@ -205,10 +232,24 @@ public final class FileDisk implements Disk, Closeable {
     OpenFile file = openFiles.get(fileName);
     if (file == null) {
       // The first access to a file is its creation or recovery, which no other access overlaps.
-      file = new OpenFile(directory.resolve(fileName), openOptions);
+      file = new OpenFile(directory.resolve(fileName), openOptions, this::limitDescriptors);
       openFiles.put(fileName, file);
     }
     return file;
+  }
+
+  private void limitDescriptors(OpenFile openedFile) throws IOException {
+    synchronized (filesWithDescriptor) {
+      filesWithDescriptor.add(openedFile);
+      for (int attemptCount = filesWithDescriptor.size();
+          attemptCount > 0 && filesWithDescriptor.size() > MAX_DESCRIPTOR_COUNT;
+          attemptCount--) {
+        OpenFile oldest = filesWithDescriptor.remove();
+        if (!oldest.tryCloseChannel()) {
+          filesWithDescriptor.add(oldest);
+        }
+      }
+    }
   }
 
   /** Writes and clears {@code buffer}, and returns the number of bytes written. */
@@ -253,15 +294,14 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   private static OpenFile lockDirectory(Path directory) throws IOException {
-    OpenFile file = new OpenFile(directory.resolve(LOCK_FILE_NAME), Set.of(WRITE));
-    FileChannel channel = file.getChannel();
+    OpenFile file = new OpenFile(directory.resolve(LOCK_FILE_NAME), Set.of(WRITE), _ -> {});
     try {
-      if (channel.tryLock() == null) {
+      if (file.useChannel(channel -> channel.tryLock() == null)) {
         throw new OverlappingFileLockException();
       }
       return file;
     } catch (OverlappingFileLockException e) {
-      channel.close();
+      file.close();
       throw new IOException(
           "another node holds " + LOCK_FILE_NAME + "; stop it or configure another directory", e);
     }

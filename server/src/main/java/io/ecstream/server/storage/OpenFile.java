@@ -2,36 +2,118 @@ package io.ecstream.server.storage;
 
 import io.ecstream.files.FileIdentity;
 import io.ecstream.files.FileLostException;
+import java.io.Closeable;
 import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file of a {@link FileDisk}, and the checks that a restart would find what was written to it.
+ * Its descriptor can be closed while it is idle, and is opened again for the next operation.
  */
-final class OpenFile {
-  private final Path path;
-  private final FileIdentity identity;
-  private final FileChannel channel;
-  private volatile long expectedBytes;
-
-  OpenFile(Path path, Set<OpenOption> options) throws IOException {
-    this.path = path;
-    // In this order, a replacement between the two calls fails the first verification.
-    identity = new FileIdentity(path);
-    channel = FileChannel.open(path, options);
-    expectedBytes = channel.size();
+final class OpenFile implements Closeable {
+  interface Operation<T> {
+    T runOperation(FileChannel channel) throws IOException;
   }
 
-  FileChannel getChannel() {
-    return channel;
+  interface OpenListener {
+    void handleOpening(OpenFile file) throws IOException;
+  }
+
+  private final Path path;
+  private final Set<OpenOption> options;
+  private final OpenListener openListener;
+  private final FileIdentity identity;
+  private volatile long expectedBytes;
+
+  // Guarded by this.
+  private @Nullable FileChannel channel;
+  private int operationCount;
+  private boolean hasUnsyncedWrite;
+  private boolean isClosed;
+
+  /** {@code openListener} runs after each opening of a descriptor. */
+  OpenFile(Path path, Set<OpenOption> options, OpenListener openListener) throws IOException {
+    this.path = path;
+    this.options = options;
+    this.openListener = openListener;
+    identity = new FileIdentity(path);
+    expectedBytes = identity.verifyPath().size();
+  }
+
+  <T> T useChannel(Operation<T> operation) throws IOException {
+    boolean isOpening;
+    FileChannel current;
+    synchronized (this) {
+      if (isClosed) {
+        throw new ClosedChannelException();
+      }
+      isOpening = channel == null;
+      if (channel == null) {
+        // A replacement after this check fails the verification that follows each sync.
+        verifyPath();
+        channel = FileChannel.open(path, options);
+      }
+      current = channel;
+      operationCount++;
+    }
+    try {
+      if (isOpening) {
+        openListener.handleOpening(this);
+      }
+      return operation.runOperation(current);
+    } finally {
+      synchronized (this) {
+        operationCount--;
+      }
+    }
+  }
+
+  /** Only the descriptor of a write is certain to report its failure, so that one stays open. */
+  synchronized void recordWriteStart() {
+    hasUnsyncedWrite = true;
+  }
+
+  /** No write to this file may overlap. */
+  void syncData() throws IOException {
+    var _ =
+        useChannel(
+            current -> {
+              current.force(/* metaData= */ false);
+              return true;
+            });
+    synchronized (this) {
+      hasUnsyncedWrite = false;
+    }
+  }
+
+  /** Closes the descriptor, or returns false if it is still needed. */
+  synchronized boolean tryCloseChannel() throws IOException {
+    if (!isClosed && (operationCount > 0 || hasUnsyncedWrite)) {
+      return false;
+    }
+    FileChannel closed = channel;
+    channel = null;
+    if (closed != null) {
+      closed.close();
+    }
+    return true;
+  }
+
+  /** Fails every running and later operation. */
+  @Override
+  public synchronized void close() throws IOException {
+    isClosed = true;
+    var _ = tryCloseChannel();
   }
 
   /** Call before a write, which would conceal a truncation by extending the file. */
-  void verifySize() throws IOException {
-    requireSize(expectedBytes, channel.size());
+  void verifySize(long fileBytes) throws FileLostException {
+    requireSize(expectedBytes, fileBytes);
   }
 
   void recordWriteEnd(long endPosition) {
