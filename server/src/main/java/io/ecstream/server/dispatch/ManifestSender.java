@@ -1,9 +1,11 @@
 package io.ecstream.server.dispatch;
 
+import io.ecstream.protocol.v1.PackedEvents;
 import io.ecstream.server.dispatch.DispatchEncoder.LoadedBatch;
 import io.ecstream.server.metadata.order.EarlyBindings;
 import io.ecstream.server.payload.HashedRows;
 import io.ecstream.server.runtime.Network;
+import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.wire.Manifest;
 import io.ecstream.server.wire.Manifests;
 import io.ecstream.server.wire.NodeMessage;
@@ -86,12 +88,21 @@ final class ManifestSender {
       }
       if (part.hasEvents()) {
         manifest.setEvents(
-            HashedRows.addHashedColumns(batch.resultColumns(), batch.rows(), dispatch.learner()));
+            HashedRows.addHashedColumns(
+                copyColumns(batch.resultColumns()), batch.rows(), dispatch.learner()));
       }
       if (rows != null || part.hasEvents()) {
         manifests.addManifests(manifest);
       }
     }
     return NodeMessage.newBuilder().setManifests(manifests).build();
+  }
+
+  /**
+   * The columns are views of a payload that is many times as large. A send queue is bounded by
+   * serialized bytes, so a message that waits for a slow sink must not retain that payload.
+   */
+  private static PackedEvents copyColumns(PackedEvents columns) {
+    return Protobufs.parseMessage(PackedEvents.parser(), columns.toByteString());
   }
 }

@@ -3,6 +3,7 @@ package io.ecstream.server.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.numeric.LittleEndian;
@@ -25,6 +26,7 @@ import io.ecstream.server.wire.PieceReply;
 import io.ecstream.server.wire.RecordId;
 import io.ecstream.server.wire.Trainer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -104,12 +106,47 @@ class DispatchEncoderTest {
             PARITY_PROCESSOR_ID, new Scheduler(), random, network, new SimulatedDisk(random, 0)));
   }
 
+  /** A send queue counts only the serialized bytes of a message. */
+  @Test
+  void aManifestDoesNotRetainThePayload() {
+    byte[] payloadBytes = createPayload().toByteArray();
+    JobCatalog jobs = createJobs();
+    Dispatch dispatch = createDispatch(jobs);
+    ByteString payload = UnsafeByteOperations.unsafeWrap(payloadBytes);
+    new ManifestSender(network)
+        .sendManifests(
+            dispatch,
+            new DispatchEncoder(network, jobs, 8)
+                .loadBatches(dispatch, Map.of(RecordId.getDefaultInstance(), payload)));
+    NodeMessage message = network.takeMessages("sink-0").getFirst();
+    ByteString expected = message.toByteString();
+
+    Arrays.fill(payloadBytes, (byte) 1);
+
+    assertThat(message.toByteString()).isEqualTo(expected);
+  }
+
   private List<NodeMessage> encodeParity() {
+    JobCatalog jobs = createJobs();
+    Dispatch dispatch = createDispatch(jobs);
+    DispatchEncoder encoder = new DispatchEncoder(network, jobs, 8);
+    encoder.sendPieces(
+        dispatch,
+        encoder.loadBatches(dispatch, Map.of(RecordId.getDefaultInstance(), createPayload())),
+        List.of());
+    return network.takeMessages(PARITY_PROCESSOR_ID);
+  }
+
+  private static JobCatalog createJobs() {
     Job job =
         Job.withDefaults(
             IntStream.range(0, FEATURE_COUNT)
                 .mapToObj(index -> new Feature("x" + index, 0, 1))
                 .toList());
+    return new JobCatalog(job, MetadataState::new);
+  }
+
+  private ByteString createPayload() {
     EventColumns events =
         EventColumns.newBuilder()
             .setStreamLengths(ByteString.copyFrom(new byte[EVENT_COUNT * Short.BYTES]))
@@ -117,32 +154,23 @@ class DispatchEncoderTest {
             .setLabels(ByteString.copyFrom(new byte[EVENT_COUNT * Double.BYTES]))
             .setFeatures(drawValues(EVENT_COUNT * FEATURE_COUNT))
             .build();
-    ByteString payload =
-        PayloadFormat.writePayload(
-            List.of(new PayloadFormat.Segment(EventPacker.packEvents(events), 0)));
-    JobCatalog jobs = new JobCatalog(job, MetadataState::new);
-    Dispatch dispatch =
-        new Dispatch(
-            0,
-            BATCHES.stream()
-                .map(
-                    batch ->
-                        OrderedBatch.newBuilder()
-                            .setBatch(batch)
-                            .setEventCount(EVENT_COUNT)
-                            .build())
-                .toList(),
-            jobs.getLearner(0),
-            Trainer.TRAINER_PROCESSORS,
-            IntStream.range(0, 9).mapToObj(index -> "processor-" + index).toList(),
-            new DispatchSinks(List.of("sink-0"), List.of("sink-0"), List.of(), List.of()),
-            /* isEarly= */ false);
-    DispatchEncoder encoder = new DispatchEncoder(network, jobs, 8);
-    encoder.sendPieces(
-        dispatch,
-        encoder.loadBatches(dispatch, Map.of(RecordId.getDefaultInstance(), payload)),
-        List.of());
-    return network.takeMessages(PARITY_PROCESSOR_ID);
+    return PayloadFormat.writePayload(
+        List.of(new PayloadFormat.Segment(EventPacker.packEvents(events), 0)));
+  }
+
+  private static Dispatch createDispatch(JobCatalog jobs) {
+    return new Dispatch(
+        0,
+        BATCHES.stream()
+            .map(
+                batch ->
+                    OrderedBatch.newBuilder().setBatch(batch).setEventCount(EVENT_COUNT).build())
+            .toList(),
+        jobs.getLearner(0),
+        Trainer.TRAINER_PROCESSORS,
+        IntStream.range(0, 9).mapToObj(index -> "processor-" + index).toList(),
+        new DispatchSinks(List.of("sink-0"), List.of("sink-0"), List.of(), List.of()),
+        /* isEarly= */ false);
   }
 
   private ByteString drawValues(int count) {
