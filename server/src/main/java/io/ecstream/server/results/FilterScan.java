@@ -20,6 +20,12 @@ final class FilterScan {
   private static final int MAX_TOTAL_BYTES = 4 << 20;
 
   /**
+   * Bounds the matching queries that are kept for the streams of a micro-batch, which could be
+   * thousands for each of 100,000 streams. Further streams are looked up for each row.
+   */
+  private static final int MAX_CACHED_QUERY_COUNT = 1 << 18;
+
+  /**
    * Selects the matches from {@code startOffset} on. Once they have {@code maxBytes}, the query
    * stops at its next match, and the others continue. So with 0, it only finds the first match.
    */
@@ -91,15 +97,21 @@ final class FilterScan {
     int rowCount = events.getEventCount();
     PackedText streams = new PackedText(ByteStrings.viewArray(events.getStreams()), rowCount);
     int[][] queriesByEntry = new int[streams.getEntryCount()][];
-    for (int entry = 0; entry < queriesByEntry.length; entry++) {
-      queriesByEntry[entry] =
-          router.findQueries(streamBuffer, streams.copyEntry(entry, streamBuffer, 0));
-    }
+    int cachedCount = 0;
     ScannedBatch columns = null;
     long firstOffset = batch.getFirstOffset();
     int row = Math.toIntExact(Math.max(0, startOffset - firstOffset));
     for (; row < rowCount && !isFinished(); row++) {
-      for (int query : queriesByEntry[streams.getEntryIndex(row)]) {
+      int entry = streams.getEntryIndex(row);
+      int[] queries = queriesByEntry[entry];
+      if (queries == null) {
+        queries = router.findQueries(streamBuffer, streams.copyEntry(entry, streamBuffer, 0));
+        if (cachedCount < MAX_CACHED_QUERY_COUNT) {
+          queriesByEntry[entry] = queries;
+          cachedCount += queries.length;
+        }
+      }
+      for (int query : queries) {
         if (isStopped[query] || firstOffset + row < nextOffsets[query]) {
           continue;
         }

@@ -15,6 +15,8 @@ import io.ecstream.protocol.v1.StreamFilter;
 import io.ecstream.server.metadata.subscriptions.SubscriptionFilter;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -52,6 +54,33 @@ class FilterScanTest {
           .isNotEmpty()
           .isEqualTo(listMatches(queries.get(index), END_OFFSET));
     }
+  }
+
+  /** Each stream's queries take 32 KB, so those of all streams would exceed the test's heap. */
+  @Test
+  void scansManyStreamsThatEachMatchThousandsOfQueries() {
+    int rowCount = 100_000;
+    EventColumnsBuilder events = new EventColumnsBuilder();
+    for (int row = 0; row < rowCount; row++) {
+      events.addEvent(Event.createLabelled("s" + row, row, 1, new double[0]));
+    }
+    ResultBatch batch =
+        ResultBatch.newBuilder()
+            .setPackedEvents(EventPacker.packEvents(events.takeColumns()))
+            .setPredictions(ByteString.copyFrom(new byte[rowCount * Double.BYTES]))
+            .build();
+    SubscriptionFilter unlabelled = createFilter(StreamFilter.newBuilder().setUnlabelledOnly(true));
+    SubscriptionFilter prefix = createFilter(StreamFilter.newBuilder().addPrefixes("s"));
+    List<FilterScan.Query> queries =
+        new ArrayList<>(Collections.nCopies(8000, createQuery(unlabelled, 0)));
+    queries.add(createQuery(prefix, rowCount - 1));
+    FilterIndex index = new FilterIndex(List.of(unlabelled.getMessage(), prefix.getMessage()));
+
+    List<FilterScan.Selection> selections =
+        new FilterScan(index, queries).scanBatches(List.of(batch));
+
+    assertThat(selections).allMatch(selection -> selection.endOffset() == rowCount);
+    assertThat(Columns.countResults(selections.getLast().results().getRows())).isEqualTo(1);
   }
 
   @Test
