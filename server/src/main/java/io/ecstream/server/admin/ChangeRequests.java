@@ -37,6 +37,7 @@ import io.grpc.Status;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -210,8 +211,10 @@ public final class ChangeRequests {
       return;
     }
     Consumer<Status> failure = status -> failCall(call, status);
-    Consumer<Model> completion =
-        model -> submitChange(call, epoch, () -> createPromotion(job, model));
+    ObjLongConsumer<Model> completion =
+        (model, firstBatch) ->
+            submitChange(
+                call, epoch, () -> createPromotion(job, model).setChallengerFirstBatch(firstBatch));
     history.awaitScoring(
         failure, _ -> challengers.readModel(epoch, request.getChallenger(), failure, completion));
   }

@@ -1,8 +1,9 @@
 package io.ecstream.server.challengers;
 
+import static io.ecstream.server.metadata.models.ModelChanges.replacesModel;
+
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
-import io.ecstream.protocol.v1.ChangeKind;
 import io.ecstream.protocol.v1.ModelSummary.Reason;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.server.metadata.replica.MetadataReplica;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -126,12 +128,13 @@ public final class ChallengerTrainer implements BatchListener {
 
   /**
    * Gives {@code completion} the model of a challenger after the micro-batches that this sink has
-   * finished. {@code failure} gets UNAVAILABLE if another sink may lead.
+   * finished, and the first micro-batch of its comparison. {@code failure} gets UNAVAILABLE if
+   * another sink may lead.
    *
    * @param name a challenger of the job of {@code jobEpoch}, which this sink has reached
    */
   public void readModel(
-      long jobEpoch, String name, Consumer<Status> failure, Consumer<Model> completion) {
+      long jobEpoch, String name, Consumer<Status> failure, ObjLongConsumer<Model> completion) {
     followSkippedChanges();
     long nowNanos = environment.getNanoTime();
     ChallengerReport leading = findLeadingReport().orElse(null);
@@ -149,7 +152,7 @@ public final class ChallengerTrainer implements BatchListener {
           Status.UNAVAILABLE.withDescription(
               leading.getSinkId() + " has trained the challengers on more labels; call that sink"));
     } else {
-      worker.readModel(name, completion);
+      worker.readModel(name, model -> completion.accept(model, leading.getFirstBatch()));
     }
   }
 
@@ -210,9 +213,5 @@ public final class ChallengerTrainer implements BatchListener {
         environment.getNetwork().send(sinkId, message);
       }
     }
-  }
-
-  private static boolean replacesModel(ChangeKind kind) {
-    return kind != ChangeKind.CHANGE_KIND_FREEZE && kind != ChangeKind.CHANGE_KIND_UNFREEZE;
   }
 }

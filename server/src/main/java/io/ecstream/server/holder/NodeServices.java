@@ -63,7 +63,9 @@ public final class NodeServices {
     reporter =
         new MemberReporter(
             environment, replica, view, liveness, copyCounter::areResultsSafeWithoutLeavingSources);
-    tableHolder = new TableHolder(environment, replica, storage.tableLog(), this::isUsableHolder);
+    tableHolder =
+        new TableHolder(
+            environment, replica, storage.tableLog(), storage.diskBytes(), this::isUsableHolder);
     view.addListener(this::replaceConfig);
     replaceConfig(config);
     Gauge.builder(

@@ -460,7 +460,7 @@ public final class MetadataState {
       case FINALIZE_VERSION -> versions.finalizeVersion(command.getFinalizeVersion().getVersion());
       case UPDATE_BACKUP_LEASE -> backupLeases.updateLease(command.getUpdateBackupLease());
       case EXPIRE_BACKUP_LEASE -> backupLeases.expireLease(command.getExpireBackupLease());
-      case REPORT_TABLES -> tables.applyReport(nodeId, command.getReportTables());
+      case REPORT_TABLES -> TableRules.applyReport(this, nodeId, command.getReportTables());
       case RETAIN_BACKUP_TABLES ->
           TableRules.retainBackupTables(this, command.getRetainBackupTables());
       case READ_BARRIER -> Outcome.APPLIED;

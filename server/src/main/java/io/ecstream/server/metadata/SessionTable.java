@@ -68,6 +68,19 @@ final class SessionTable {
         sourceId, getSession(sourceId).toBuilder().setNextRecordIndex(nextRecordIndex).build());
   }
 
+  void recordDiskBytes(String nodeId, long diskBytes) {
+    sessions.put(nodeId, getSession(nodeId).toBuilder().setDiskBytes(diskBytes).build());
+  }
+
+  /** Returns the size of the smallest file system that a member has reported. */
+  long findMinDiskBytes() {
+    return sessions.values().stream()
+        .mapToLong(SessionState::getDiskBytes)
+        .filter(diskBytes -> diskBytes > 0)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   void recordSyncedOffset(String nodeId, ReportSinkProgress report) {
     sessions.put(nodeId, SyncedOffsets.writeOffset(getSession(nodeId), report));
   }

@@ -1,14 +1,17 @@
 package io.ecstream.server.metadata;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.server.metadata.command.LimitSets;
 import io.ecstream.server.metadata.command.Outcome;
 import io.ecstream.server.metadata.models.ModelHistory;
 import io.ecstream.server.metadata.models.TableRegistry;
 import io.ecstream.server.metadata.order.BatchOrder;
+import io.ecstream.server.runtime.ClusterVersion;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.MarkedEntries;
 import io.ecstream.server.wire.MetadataLimits;
 import io.ecstream.server.wire.OrderedBatch;
+import io.ecstream.server.wire.ReportTables;
 import io.ecstream.server.wire.RetainBackupTables;
 import io.ecstream.server.wire.SavedModel;
 import io.ecstream.server.wire.SkipInput;
@@ -18,7 +21,25 @@ import java.util.stream.Stream;
 
 /** Ties the models of the metadata to the tables of the {@link TableRegistry}. */
 public final class TableRules {
+  /**
+   * The three kinds of kept versions then take 3/16 of a disk. Beside the backlog's half and the
+   * free eighth, as much is left for the tables of checkpoints, without which no input is released.
+   */
+  private static final int DISK_BYTES_PER_HISTORY_BYTE = 16;
+
   private TableRules() {}
+
+  /** Returns the disk space for the tables of one kind of kept versions. */
+  public static long getMaxHistoryTableBytes(MetadataState state) {
+    return state.getSessions().findMinDiskBytes() / DISK_BYTES_PER_HISTORY_BYTE;
+  }
+
+  static Outcome applyReport(MetadataState state, String nodeId, ReportTables report) {
+    if (state.getClusterVersion() >= ClusterVersion.V6) {
+      state.getSessions().recordDiskBytes(nodeId, report.getDiskBytes());
+    }
+    return state.getTables().applyReport(nodeId, report);
+  }
 
   /** Returns the models that {@code next} adds to metadata whose checkpoint is {@code current}. */
   public static Stream<ByteString> streamModels(Checkpoint next, Checkpoint current) {
@@ -98,6 +119,10 @@ public final class TableRules {
   /** Call after a change of the checkpoint, the history, a lease or a request. */
   static void releaseTables(MetadataState state) {
     if (!state.getTables().listTables().isEmpty()) {
+      long maxTableBytes = getMaxHistoryTableBytes(state);
+      if (maxTableBytes < LimitSets.MAX_HISTORY_TABLE_BYTES) {
+        state.getModelHistory().evictTables(maxTableBytes);
+      }
       Set<Long> ids = listModelTables(state);
       state.getBackupLeases().listLeases().forEach(lease -> ids.addAll(lease.getTableIdsList()));
       state.getTables().releaseTables(ids, state.getOrder().getCheckpoint().getNextBatch());

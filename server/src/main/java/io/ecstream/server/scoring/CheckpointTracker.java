@@ -3,6 +3,7 @@ package io.ecstream.server.scoring;
 import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.protocol.v1.ChangeKind;
 import io.ecstream.protocol.v1.ModelSummary.Reason;
+import io.ecstream.server.metadata.command.LimitSets;
 import io.ecstream.server.metadata.models.ModelHistory;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.wire.Checkpoint;
@@ -18,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * passed that change, so they reach the history whichever sink proposes the next checkpoint.
  */
 final class CheckpointTracker {
-  /** With the widest model, a checkpoint still fits a command. */
-  private static final int MAX_CHANGE_MODEL_BYTES = 2 << 20;
+  /** Leaves space for the other fields of the command that proposes a checkpoint. */
+  private static final int MAX_CHECKPOINT_BYTES = LimitSets.MAX_COMMAND_BYTES - (64 << 10);
 
   private final Environment environment;
   private Checkpoint checkpoint;
@@ -59,7 +60,10 @@ final class CheckpointTracker {
             .setReason(reason)
             .setChangeKind(kind)
             .build());
-    while (models.stream().mapToLong(SavedModel::getSerializedSize).sum() > MAX_CHANGE_MODEL_BYTES
+    // Only a change alters the size of the checkpoint's own model.
+    long maxBytes =
+        Math.min(LimitSets.MAX_HISTORY_BYTES, MAX_CHECKPOINT_BYTES - checkpoint.getModel().size());
+    while (models.stream().mapToLong(SavedModel::getSerializedSize).sum() > maxBytes
         || !ModelHistory.hasRoomForTables(models)) {
       models.removeFirst();
     }

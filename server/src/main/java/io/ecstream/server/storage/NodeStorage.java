@@ -12,9 +12,14 @@ import java.io.UncheckedIOException;
  *     accepted events can finish on a disk that is nearly full
  * @param historyLog a few small records that identify the metadata history that the node has seen
  * @param tableLog the tables of hashed weights
+ * @param diskBytes the size of the file system, or 0 if it has no limit
  */
 public record NodeStorage(
-    RecordLog payloadLog, RecordLog resultLog, RecordLog historyLog, RecordLog tableLog) {
+    RecordLog payloadLog,
+    RecordLog resultLog,
+    RecordLog historyLog,
+    RecordLog tableLog,
+    long diskBytes) {
   /**
    * Recovers the logs on {@code disk}. Blocks, so call it before the role thread starts.
    *
@@ -28,7 +33,8 @@ public record NodeStorage(
           new SegmentedLog(environment, disk, LogLayout.forPayload(diskBytes)),
           new SegmentedLog(environment, disk, LogLayout.forResults(diskBytes)),
           new SegmentedLog(environment, disk, LogLayout.forHistory(diskBytes)),
-          new SegmentedLog(environment, disk, LogLayout.forTables(diskBytes)));
+          new SegmentedLog(environment, disk, LogLayout.forTables(diskBytes)),
+          diskBytes);
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot recover the logs in " + disk + ": " + e, e);
     }

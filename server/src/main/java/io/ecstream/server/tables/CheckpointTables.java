@@ -7,12 +7,14 @@ import com.google.protobuf.ByteString;
 import io.ecstream.core.model.TableReference;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.metadata.TableRules;
+import io.ecstream.server.metadata.models.ModelHistory;
 import io.ecstream.server.metadata.models.TableRegistry;
 import io.ecstream.server.metadata.order.BatchOrder;
 import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.SavedModel;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -69,7 +71,7 @@ public final class CheckpointTables {
       dueNanos = OptionalLong.empty();
     }
     if (latest.getChangeModelsCount() > 0 || !changeIds.isEmpty()) {
-      changeIds = replaceRequests(changeIds, TableRules.streamModels(latest, current).skip(1));
+      changeIds = replaceRequests(changeIds, streamKeptChangeModels(state, latest));
     }
     if (candidate != null
         && (candidate.getNextBatch() <= clusterBatch || !canBecomeSafe(candidate.getModel()))) {
@@ -108,6 +110,23 @@ public final class CheckpointTables {
     return available.size() == checkpoint.getChangeModelsCount()
         ? checkpoint
         : checkpoint.toBuilder().clearChangeModels().addAllChangeModels(available).build();
+  }
+
+  /**
+   * Returns the versions around changes that the history will keep and this sink can supply. A
+   * requested table does not count as lost, so a request that no node can serve would hide a loss.
+   */
+  private Stream<ByteString> streamKeptChangeModels(MetadataState state, Checkpoint latest) {
+    List<SavedModel> models =
+        new ArrayList<>(ModelHistory.listUnsavedModels(latest, state.getOrder().getCheckpoint()));
+    ModelHistory.evictTables(models, TableRules.getMaxHistoryTableBytes(state));
+    return models.stream()
+        .map(saved -> saved.getState().getModel())
+        .filter(
+            model -> {
+              TableReference table = TableRegistry.findReference(model);
+              return table != null && holder.hasTable(table.id());
+            });
   }
 
   private boolean canBecomeSafe(ByteString model) {

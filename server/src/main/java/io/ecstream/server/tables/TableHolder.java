@@ -44,6 +44,7 @@ public final class TableHolder {
   private final Environment environment;
   private final MetadataReplica replica;
   private final Predicate<String> isUsablePeer;
+  private final long diskBytes;
   private final TableStore store;
   private final TableCache cache = new TableCache();
   private final TableSupplier supplier;
@@ -63,9 +64,11 @@ public final class TableHolder {
       Environment environment,
       MetadataReplica replica,
       RecordLog log,
+      long diskBytes,
       Predicate<String> isUsablePeer) {
     this.environment = environment;
     this.replica = replica;
+    this.diskBytes = diskBytes;
     this.isUsablePeer = isUsablePeer;
     store = new TableStore(log, TableParts.selectPartBytes(environment));
     supplier = new TableSupplier(environment, store, cache);
@@ -268,7 +271,9 @@ public final class TableHolder {
   private void reportTables(TableRegistry registry) {
     String nodeId = environment.getNodeId();
     ReportTables.Builder report =
-        ReportTables.newBuilder().addAllRequestedIds(requestedIds.elementSet());
+        ReportTables.newBuilder()
+            .setDiskBytes(diskBytes)
+            .addAllRequestedIds(requestedIds.elementSet());
     Set<Long> listedRequests = new HashSet<>();
     for (TableState table : registry.listTables()) {
       boolean isSynced = store.isSynced(table.getId());

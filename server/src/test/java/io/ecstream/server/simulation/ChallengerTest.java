@@ -10,6 +10,7 @@ import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Model;
 import io.ecstream.core.model.OptimizerSettings;
 import io.ecstream.core.plan.Plan;
+import io.ecstream.protocol.v1.ChangeKind;
 import io.ecstream.protocol.v1.ChangeResponse;
 import io.ecstream.protocol.v1.PromoteModelRequest;
 import io.ecstream.protocol.v1.RollBackModelRequest;
@@ -138,6 +139,29 @@ final class ChallengerTest {
   }
 
   @Test
+  void refusesAPromotionThatARollbackHasOvertaken() {
+    startRun(ScriptedRun.createScenario(ScriptedRun.createNodes(2)), Plan.AUTO);
+    run.finishInput();
+    run.consumeAllResults();
+    acceptModel("sink-0", "fast");
+    // The copy of the challenger's model is a task of Environment.runBlocking.
+    run.cluster
+        .getNode("sink-0")
+        .findInstance()
+        .orElseThrow()
+        .process()
+        .setDiskDelayNanos(1_000_000_000);
+    run.cluster.scheduler.schedule(
+        300_000_000,
+        () -> ModelChanges.sendChange(run.cluster, ChangeKind.CHANGE_KIND_ROLLBACK, 2));
+
+    assertThat(promoteModel("sink-0", "fast", 1)).isEqualTo(Status.Code.UNAVAILABLE);
+
+    assertThat(run.getOrder().getJobEpoch()).isZero();
+    assertThat(promoteModel("sink-0", "fast", 1)).isEqualTo(Status.Code.INVALID_ARGUMENT);
+  }
+
+  @Test
   void omitsMicroBatchesAndDelaysNoResultWhileItsThreadIsBlocked() {
     startRun(
         ScriptedRun.createScenario(ScriptedRun.createNodes(2))
@@ -207,7 +231,7 @@ final class ChallengerTest {
             status -> {
               throw new AssertionError(status);
             },
-            models::add);
+            (model, _) -> models.add(model));
     run.waitUntil("the model", () -> !models.isEmpty());
     run.cluster.history.getExpectedResults().addImportCandidate(models.getFirst());
   }

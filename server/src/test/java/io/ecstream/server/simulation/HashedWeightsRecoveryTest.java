@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ecstream.config.NodeRole;
 import io.ecstream.config.Settings;
 import io.ecstream.core.model.TableReference;
+import io.ecstream.protocol.v1.ChangeResponse;
 import io.ecstream.protocol.v1.ExportModelRequest;
 import io.ecstream.protocol.v1.ExportModelResponse;
+import io.ecstream.protocol.v1.FreezeModelRequest;
+import io.ecstream.protocol.v1.ModelSummary.Reason;
 import io.ecstream.protocol.v1.SkipLostEventsRequest;
 import io.ecstream.protocol.v1.SkipLostEventsResponse;
 import io.ecstream.server.metadata.models.TableRegistry;
@@ -102,6 +105,45 @@ final class HashedWeightsRecoveryTest {
     assertThat(after.getCoefficients().getWeightsList())
         .isEqualTo(before.getCoefficients().getWeightsList());
     assertThat(after.getCoefficients().getHashedWeightsList()).containsOnly(0.0);
+  }
+
+  @Test
+  void reportsTheLossOfEveryCopyAfterAChangeOfTheModel() {
+    run.finishInput();
+    run.consumeAllResults();
+    run.waitUntil("the release of all space", run.retention::isAllSpaceReleased);
+    run.subscriber.stopReceiving();
+    List<SimulatedNode> members = run.cluster.getNodes(NodeRole.SOURCE, NodeRole.SINK);
+    members.forEach(run::destroyNode);
+    members.forEach(SimulatedNode::start);
+    run.runForMillis(1000);
+    FreezeModelRequest freeze =
+        FreezeModelRequest.newBuilder().setIsFrozen(true).setChangeToken(1).build();
+    ChangeResponse _ = callSink((role, call) -> role.getChangeRequests().freezeModel(freeze, call));
+    run.runForMillis(500);
+
+    EventGenerator generator = new EventGenerator(run.cluster.random, run.cluster.config.job());
+    ModelProducer producer = new ModelProducer(run.cluster, "later", generator, _ -> {}, 1);
+    producer.setRequestListener(_ -> producer.stopGenerating());
+
+    run.waitUntil(
+        "the loss in /health",
+        () ->
+            members.stream()
+                .allMatch(node -> LossRun.findFailure(node).contains("hashed weights")));
+  }
+
+  @Test
+  void keepsOnlyTheVersionsWhoseTablesFitTheDisks() {
+    for (int exportIndex = 0; exportIndex < 36; exportIndex++) {
+      waitForNextCheckpoint();
+      var _ = exportModel();
+    }
+
+    assertThat(run.cluster.history.getState().getModelHistory().listModels())
+        .filteredOn(saved -> saved.getReason() == Reason.REASON_EXPORT)
+        // Each table takes one file, which is 1/512 of the disk.
+        .hasSize(32);
   }
 
   private TableState findCheckpointTable() {

@@ -222,6 +222,7 @@ final class SimulatedNode {
         payloadTracker.observeLog(storage.payloadLog(), isDamaged),
         resultTracker.observeLog(storage.resultLog(), isDamaged),
         storage.historyLog(),
-        tableTracker.observeLog(storage.tableLog(), isDamaged));
+        tableTracker.observeLog(storage.tableLog(), isDamaged),
+        storage.diskBytes());
   }
 }

@@ -19,6 +19,9 @@ public final class LimitSets {
    */
   public static final int MAX_RETAINED_SPANS = 100_000;
 
+  /** Consensus drops a proposal of 4 MiB, which would block every later command of its node. */
+  public static final int MAX_COMMAND_BYTES = 3 << 20;
+
   public static final long MAX_PRODUCER_BYTES_AT_OPEN = 16 << 20;
 
   private static final long MAX_PRODUCER_BYTES = 20 << 20;
@@ -30,7 +33,7 @@ public final class LimitSets {
   private static final int MAX_PERMANENT_TOKENS = 1_000_000;
   private static final int MAX_RECENT_TOKENS = 4096;
   private static final long MAX_JOB_BYTES = 8 << 20;
-  private static final long MAX_HISTORY_BYTES = 2 << 20;
+  public static final long MAX_HISTORY_BYTES = 2 << 20;
   public static final long MAX_HISTORY_TABLE_BYTES = 256 << 20;
   public static final int MAX_ROW_RANGES = 250_000;
   private static final int MAX_RESULT_SPANS = 1 << 17;

@@ -30,6 +30,10 @@ public final class ModelChanges {
   private static final Outcome STALE_VALIDATION =
       new Outcome.Failed(
           Status.UNAVAILABLE.withDescription("the job changed during the call; repeat the call"));
+  private static final Outcome STALE_CHALLENGER =
+      new Outcome.Failed(
+          Status.UNAVAILABLE.withDescription(
+              "the model was replaced during the call, which restarts the challengers; repeat the call"));
   private static final Outcome LATE_ATTEMPT =
       new Outcome.Failed(
           Status.FAILED_PRECONDITION.withDescription(
@@ -41,6 +45,7 @@ public final class ModelChanges {
   private final List<ChangeReceipt> receipts;
   private final RefusedChanges refusals;
   private final PermanentTokens permanentTokens;
+  private long modelStartBatch;
 
   public ModelChanges(
       MetadataSnapshot snapshot, BatchOrder order, JobTable jobs, TableRegistry tables) {
@@ -49,11 +54,12 @@ public final class ModelChanges {
     this.jobs = jobs;
     receipts = new ArrayList<>(snapshot.getChangeReceiptsList());
     refusals = new RefusedChanges(snapshot);
+    modelStartBatch = snapshot.getModelStartBatch();
     permanentTokens = new PermanentTokens(snapshot.getPermanentChangeTokens());
   }
 
   public void writeSnapshot(MetadataSnapshot.Builder snapshot) {
-    snapshot.addAllChangeReceipts(receipts);
+    snapshot.addAllChangeReceipts(receipts).setModelStartBatch(modelStartBatch);
     refusals.writeSnapshot(snapshot);
     permanentTokens.toMessage().ifPresent(snapshot::setPermanentChangeTokens);
   }
@@ -64,6 +70,10 @@ public final class ModelChanges {
         .filter(receipt -> receipt.getToken() == token)
         .findFirst()
         .map(receipt -> new Outcome.Answered(receipt.getResponse()));
+  }
+
+  public static boolean replacesModel(ChangeKind kind) {
+    return kind != ChangeKind.CHANGE_KIND_FREEZE && kind != ChangeKind.CHANGE_KIND_UNFREEZE;
   }
 
   /** Converts an import of format version 1. */
@@ -106,6 +116,9 @@ public final class ModelChanges {
     if (!command.getIsInvalid() && command.getValidatedJobEpoch() != jobs.getLatestEpoch()) {
       return STALE_VALIDATION;
     }
+    if (command.hasChallengerFirstBatch() && command.getChallengerFirstBatch() < modelStartBatch) {
+      return STALE_CHALLENGER;
+    }
     if (!tables.isSafe(command.getChange().getRestoredModel())) {
       return TableRegistry.UNSAFE_TABLE;
     }
@@ -132,6 +145,9 @@ public final class ModelChanges {
     boolean wasFrozen = order.isFrozen();
     OrderedBatch batch = order.appendBatch(command.getChange().toBuilder());
     tables.retainUntil(batch.getRestoredModel(), batch.getBatch() + 1);
+    if (clusterVersion >= ClusterVersion.V6 && replacesModel(batch.getChangeKind())) {
+      modelStartBatch = batch.getBatch() + 1;
+    }
     ChangeResponse response =
         ChangeResponse.newBuilder()
             .setBatch(batch.getBatch())

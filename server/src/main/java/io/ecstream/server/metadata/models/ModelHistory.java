@@ -26,6 +26,9 @@ public final class ModelHistory {
   /** Bounds the number of tables, each of which may occupy a file of its own. */
   private static final int MIN_TABLE_CHARGE_BYTES = 2 << 20;
 
+  /** The files of a small disk are smaller, so that this many fit the space of one kind. */
+  private static final int MIN_TABLE_FILE_COUNT = 32;
+
   private final JobTable jobs;
 
   /** Each list is in the order of eviction: by expiry for this one, by insertion for the others. */
@@ -97,6 +100,12 @@ public final class ModelHistory {
     }
   }
 
+  /** Evicts versions until the tables of each kind fit {@code maxTableBytes} of a small disk. */
+  public void evictTables(long maxTableBytes) {
+    List.of(periodicModels, exportedModels, changeModels)
+        .forEach(models -> evictTables(models, maxTableBytes));
+  }
+
   /** Returns the change_models of {@code latest} whose change is not before {@code checkpoint}. */
   public static List<SavedModel> listUnsavedModels(Checkpoint latest, Checkpoint checkpoint) {
     return latest.getChangeModelsList().stream()
@@ -140,22 +149,30 @@ public final class ModelHistory {
     while (chargedBytes > limits.getMaxHistoryBytes()) {
       chargedBytes -= getCharge(models.removeFirst());
     }
-    while (sumTableCharges(models) > limits.getMaxHistoryTableBytes()) {
+    while (sumTableCharges(models, MIN_TABLE_CHARGE_BYTES) > limits.getMaxHistoryTableBytes()) {
+      models.removeFirst();
+    }
+  }
+
+  /** Removes the first of {@code models} until their tables take at most {@code maxTableBytes}. */
+  public static void evictTables(List<SavedModel> models, long maxTableBytes) {
+    long minChargeBytes = Math.min(MIN_TABLE_CHARGE_BYTES, maxTableBytes / MIN_TABLE_FILE_COUNT);
+    while (sumTableCharges(models, minChargeBytes) > maxTableBytes) {
       models.removeFirst();
     }
   }
 
   /** Returns whether the history has room for the tables of {@code models}, as one kind. */
   public static boolean hasRoomForTables(List<SavedModel> models) {
-    return sumTableCharges(models) <= LimitSets.MAX_HISTORY_TABLE_BYTES;
+    return sumTableCharges(models, MIN_TABLE_CHARGE_BYTES) <= LimitSets.MAX_HISTORY_TABLE_BYTES;
   }
 
-  private static long sumTableCharges(List<SavedModel> models) {
+  private static long sumTableCharges(List<SavedModel> models, long minChargeBytes) {
     return models.stream()
         .map(model -> TableRegistry.findReference(model.getState().getModel()))
         .filter(Objects::nonNull)
         .distinct()
-        .mapToLong(table -> Math.max(MIN_TABLE_CHARGE_BYTES, table.estimateSnapshotBytes()))
+        .mapToLong(table -> Math.max(minChargeBytes, table.estimateSnapshotBytes()))
         .sum();
   }
 

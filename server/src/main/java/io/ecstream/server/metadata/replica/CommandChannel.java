@@ -1,5 +1,6 @@
 package io.ecstream.server.metadata.replica;
 
+import static io.ecstream.server.metadata.command.LimitSets.MAX_COMMAND_BYTES;
 import static io.ecstream.server.runtime.Timeouts.FIRST_PROPOSAL_RETRY_DELAY_NANOS;
 import static io.ecstream.server.runtime.Timeouts.PROPOSAL_RETRY_INTERVAL_NANOS;
 
@@ -36,9 +37,6 @@ import java.util.function.Consumer;
  */
 final class CommandChannel {
   private static final int MAX_PROPOSAL_BYTES = 256 << 10;
-
-  /** Consensus drops a proposal of 4 MiB, which would block every later command of this node. */
-  private static final int MAX_COMMAND_BYTES = 2 << 20;
 
   private static final int MAX_QUEUED_BYTES = 32 << 20;
   private static final int COMMAND_OVERHEAD_BYTES = 512;
