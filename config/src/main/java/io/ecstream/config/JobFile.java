@@ -7,6 +7,7 @@ import io.ecstream.core.model.HashSettings;
 import io.ecstream.core.model.HashSettings.Cross;
 import io.ecstream.core.model.InputColumns;
 import io.ecstream.core.model.Job;
+import io.ecstream.core.model.LabelScale;
 import io.ecstream.core.model.LabelValues;
 import io.ecstream.core.model.Loss;
 import io.ecstream.core.model.OptimizerSettings;
@@ -54,6 +55,7 @@ public final class JobFile {
             List.of(
                 "features",
                 "loss",
+                "label_scale",
                 "initial_model",
                 "optimizer",
                 "batch",
@@ -66,6 +68,7 @@ public final class JobFile {
             .flatMap(entry -> parseFeatures(entry).stream())
             .toList();
     Loss loss = job.getOptional("loss").map(name -> name.asEnum(Loss.class)).orElse(Loss.LOGISTIC);
+    double labelScale = job.getDouble("label_scale", LabelScale.DEFAULT);
     Optional<YamlMapping> model =
         job.getOptional("initial_model").map(v -> v.asMapping(List.of("intercept", "weights")));
     double intercept = model.map(mapping -> mapping.getDouble("intercept", 0)).orElse(0.0);
@@ -106,7 +109,8 @@ public final class JobFile {
                 maxBatchEvents,
                 columns,
                 new HashSettings(crosses, hashBits),
-                challengers));
+                challengers,
+                labelScale));
   }
 
   private static Challenger parseChallenger(YamlValue value, OptimizerSettings jobOptimizer) {
@@ -246,6 +250,9 @@ public final class JobFile {
       document.put("hash_bits", job.hashing().bits());
     }
     document.put("loss", EnumNames.format(job.loss()));
+    if (job.labelScale() != LabelScale.DEFAULT) {
+      document.put("label_scale", job.labelScale());
+    }
     Double zero = 0.0;
     // Without a list of zeros, a feature or a category is added in one place.
     boolean hasWeights = !job.initialWeights().stream().allMatch(zero::equals);

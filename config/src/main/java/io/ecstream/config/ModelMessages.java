@@ -1,6 +1,7 @@
 package io.ecstream.config;
 
 import com.google.common.primitives.Doubles;
+import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
 import io.ecstream.protocol.CoefficientArrays;
@@ -11,15 +12,16 @@ import java.util.List;
 public final class ModelMessages {
   private ModelMessages() {}
 
-  public static Coefficients exportCoefficients(Model model) {
+  public static Coefficients exportCoefficients(Job job, Model model) {
     return CoefficientArrays.toMessage(model.getCoefficients()).toBuilder()
-        .addAllHashedWeights(Doubles.asList(model.getHashedWeights().exportWeights()))
+        .addAllHashedWeights(
+            Doubles.asList(model.getHashedWeights().exportWeights(job.labelScale())))
         .addAllLatestValues(Doubles.asList(model.getHashedWeights().exportLatestValues()))
         .build();
   }
 
-  public static List<Double> exportState(Model model) {
-    return Doubles.asList(model.exportState());
+  public static List<Double> exportState(Job job, Model model) {
+    return Doubles.asList(model.exportState(job.labelScale()));
   }
 
   /**

@@ -99,7 +99,7 @@ public final class JobCommand {
       }
       if (!replacesFeatures && difference.resetsHashedWeights()) {
         throw new IllegalArgumentException(
-            "nothing was changed: %s changes hash_bits or the columns with keep_latest, which would discard all hashed weights; keep them, or pass --replace-features"
+            "nothing was changed: %s changes hash_bits, the columns with keep_latest or label_scale, which would discard all hashed weights; keep them, or pass --replace-features"
                 .formatted(jobFile));
       }
       ChangeResponse response = admin.updateJob(JobFile.format(job), latest.getJobEpoch());

@@ -47,7 +47,8 @@ public record JobDifference(Job previous, Job next) {
       notes.add("discarded the weights of the removed features " + listRemovedFeatures());
     }
     if (resetsHashedWeights()) {
-      notes.add("discarded all hashed weights, since hash_bits or a keep_latest changed");
+      notes.add(
+          "discarded all hashed weights, since hash_bits, a keep_latest or label_scale changed");
     }
     if (previous.optimizer().type() != OptimizerSettings.Type.SGD
         && next.optimizer().type() == OptimizerSettings.Type.SGD) {

@@ -3,6 +3,7 @@ package io.ecstream.cli.job;
 import io.ecstream.cli.job.LabelInference.ClassWeights;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
+import io.ecstream.core.model.LabelScale;
 import io.ecstream.core.model.Loss;
 import io.ecstream.core.model.OptimizerSettings;
 import java.math.BigDecimal;
@@ -43,7 +44,8 @@ record TrainingDefaults(List<Feature> features, double squareSum) {
         features.stream().map(feature -> multiplyScale(feature, factor)).toList(),
         Loss.LOGISTIC,
         StrictMath.log(weights.positive() / weights.negative()),
-        FIRST_LOGISTIC_STEP * factor);
+        FIRST_LOGISTIC_STEP * factor,
+        LabelScale.DEFAULT);
   }
 
   Job createSquaredJob(ColumnStatistics labels) {
@@ -51,7 +53,8 @@ record TrainingDefaults(List<Feature> features, double squareSum) {
         features,
         Loss.SQUARED,
         labels.mean(),
-        FIRST_SQUARED_STEP * (labels.deviation() > 0 ? labels.deviation() : 1));
+        FIRST_SQUARED_STEP * (labels.deviation() > 0 ? labels.deviation() : 1),
+        LabelScale.selectScale(labels.deviation()));
   }
 
   private static Feature multiplyScale(Feature feature, double factor) {
@@ -62,7 +65,11 @@ record TrainingDefaults(List<Feature> features, double squareSum) {
   }
 
   private Job createJob(
-      List<Feature> scaledFeatures, Loss loss, double intercept, double firstStep) {
+      List<Feature> scaledFeatures,
+      Loss loss,
+      double intercept,
+      double firstStep,
+      double labelScale) {
     Job defaults = Job.withDefaults(scaledFeatures);
     // The intercept is the weight of a constant 1.
     double learningRate = firstStep / Math.sqrt(1 + squareSum);
@@ -77,6 +84,10 @@ record TrainingDefaults(List<Feature> features, double squareSum) {
             0,
             0,
             defaults.optimizer().gradientClip()),
-        defaults.maxBatchEvents());
+        defaults.maxBatchEvents(),
+        defaults.columns(),
+        defaults.hashing(),
+        defaults.challengers(),
+        labelScale);
   }
 }

@@ -107,9 +107,9 @@ public final class ModelCommand {
       ImportModelRequest.Builder request =
           ImportModelRequest.newBuilder()
               .setJobEpoch(latest.getJobEpoch())
-              .setCoefficients(ModelMessages.exportCoefficients(content.model()));
+              .setCoefficients(ModelMessages.exportCoefficients(job, content.model()));
       if (content.state() != null) {
-        request.addAllOptimizerState(ModelMessages.exportState(content.model()));
+        request.addAllOptimizerState(ModelMessages.exportState(job, content.model()));
       }
       ImportModelResponse response = admin.importModel(request.build());
       StandardOutput.writeChange(response.getBatch(), response.getFirstOffset());
@@ -156,7 +156,7 @@ public final class ModelCommand {
       }
       if (job.hasHashedColumns() && !JobFile.parseText(model.getJobFile()).hasSameHashLayout(job)) {
         printNote(
-            "that version has another hash_bits or keep_latest, or no hashed column, so the hashed weights are now 0");
+            "that version has another hash_bits, keep_latest or label_scale, or no hashed column, so the hashed weights are now 0");
       }
       if (response.getWasFrozen()) {
         printNote("the model is still frozen; 'model unfreeze' resumes training");

@@ -172,7 +172,9 @@ public final class ModelFile {
             state.optimizer(),
             job.maxBatchEvents(),
             job.columns(),
-            job.hashing());
+            job.hashing(),
+            List.of(),
+            job.labelScale());
     if (state.optimizerState().isEmpty()
         && state.optimizer().type() != OptimizerSettings.Type.SGD) {
       throw new IllegalArgumentException(

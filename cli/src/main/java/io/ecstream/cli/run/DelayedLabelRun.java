@@ -94,7 +94,7 @@ final class DelayedLabelRun {
         ExportModelResponse.newBuilder()
             .setModelVersion(model.getVersion())
             .setNextBatch(batchCount)
-            .setCoefficients(ModelMessages.exportCoefficients(model));
+            .setCoefficients(ModelMessages.exportCoefficients(job, model));
     return new JobOutcome(job, predictions.build().toArray(), export.build());
   }
 

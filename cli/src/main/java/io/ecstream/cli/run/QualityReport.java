@@ -16,6 +16,9 @@ import java.util.stream.IntStream;
 final class QualityReport {
   private record Metric(String name, ToDoubleBiFunction<double[], double[]> function) {}
 
+  /** Four decimal places would show at most one digit of a smaller figure. */
+  private static final double MIN_FIXED_POINT_FIGURE = 1e-3;
+
   private final LabelCollector.Labels labels;
   private final List<JobOutcome> outcomes;
   private final List<String> challengerNames;
@@ -88,8 +91,9 @@ final class QualityReport {
     for (int index = 0; index < metrics.size(); index++) {
       text.append(
           formatText(
-              "%-10s %11.4f %11.4f%n",
-              metrics.get(index).name(), figures.getFirst()[index], constantFigures[index]));
+              "%-10s%s%n",
+              metrics.get(index).name(),
+              formatFigures(new double[] {figures.getFirst()[index], constantFigures[index]})));
     }
     return text.toString();
   }
@@ -112,7 +116,10 @@ final class QualityReport {
 
   private static String formatFigures(double[] values) {
     return Arrays.stream(values)
-        .mapToObj(value -> formatText(" %11.4f", value))
+        .mapToObj(
+            value ->
+                formatText(
+                    value > 0 && value < MIN_FIXED_POINT_FIGURE ? " %11.3e" : " %11.4f", value))
         .collect(Collectors.joining());
   }
 

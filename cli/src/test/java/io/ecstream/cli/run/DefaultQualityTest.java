@@ -146,6 +146,31 @@ class DefaultQualityTest {
         .doesNotContain("--learning-rate");
   }
 
+  /** The noise alone gives a relative RMSE of 0.14. */
+  @ParameterizedTest
+  @ValueSource(doubles = {1e-70, 1e-12, 1e-7, 1, 1e6, 1e30, 1e70})
+  void learnsLabelsOfAnyScale(double factor) throws IOException {
+    Path input =
+        writeRows(
+            "label,x,lane",
+            10_000,
+            _ -> {
+              double x = random.nextGaussian();
+              int lane = random.nextInt(8);
+              double label = 10 + 3 * lane + x + random.nextGaussian();
+              return label * factor + "," + x + "," + (char) ('a' + lane) + "-lane";
+            });
+    assertThat(measureRelativeLoss(input, "--loss=squared")).isLessThan(0.25);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {1e-200, 1e200})
+  void refusesLabelsBeyondEveryScale(double factor) throws IOException {
+    Path input = writeRows("label,x", 100, row -> row % 7 * factor + "," + row % 5);
+    assertThat(runForFailure("run", input, "--loss=squared"))
+        .contains("the standard deviation of the labels");
+  }
+
   @Test
   void saysThatAFileWithoutLabelsTrainsNothing() throws IOException {
     assertThat(runSuccessfully("run", writeRows("label,x", 10, row -> "," + row)).errors())
@@ -178,11 +203,11 @@ class DefaultQualityTest {
             .toList());
   }
 
-  /** Returns the model's log loss divided by that of the base rate. */
+  /** Returns the model's error divided by that of a constant. */
   private static double measureRelativeLoss(Object... arguments) {
     String report =
         runSuccessfully(Stream.concat(Stream.of("run"), Stream.of(arguments)).toArray()).output();
-    Matcher figures = Pattern.compile("log loss +(\\S+) +(\\S+)").matcher(report);
+    Matcher figures = Pattern.compile("(?:log loss|RMSE) +(\\S+) +(\\S+)").matcher(report);
     assertThat(figures.find()).as(report).isTrue();
     return Double.parseDouble(figures.group(1)) / Double.parseDouble(figures.group(2));
   }

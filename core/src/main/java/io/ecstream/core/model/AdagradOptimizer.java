@@ -1,7 +1,7 @@
 package io.ecstream.core.model;
 
 /** AdaGrad (Duchi, Hazan and Singer, 2011). The state is each sum of squared gradients. */
-record AdagradOptimizer(double learningRate, double l2) implements Optimizer {
+record AdagradOptimizer(double learningRate, double l2, double labelScale) implements Optimizer {
   private static final double EPSILON = 1e-10;
 
   @Override
@@ -30,7 +30,8 @@ record AdagradOptimizer(double learningRate, double l2) implements Optimizer {
       double penalty = index == coefficients.length - 1 ? 0 : labelledCount * l2;
       double slope = gradient[index] + penalty * coefficients[index];
       state[index] += slope * slope;
-      coefficients[index] -= learningRate * slope / (Math.sqrt(state[index]) + EPSILON);
+      coefficients[index] -=
+          learningRate * slope / (Math.sqrt(state[index]) + EPSILON * labelScale);
     }
   }
 }

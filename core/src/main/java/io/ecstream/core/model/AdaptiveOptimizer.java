@@ -16,7 +16,7 @@ package io.ecstream.core.model;
  *       its offset for a long time is not a small one.
  * </ol>
  */
-record AdaptiveOptimizer(double learningRate, double l2) implements Optimizer {
+record AdaptiveOptimizer(double learningRate, double l2, double labelScale) implements Optimizer {
   /** The number of labels over which a sum of squares decays to about a third. */
   private static final double MEMORY_LABEL_COUNT = 30_000;
 
@@ -117,7 +117,8 @@ record AdaptiveOptimizer(double learningRate, double l2) implements Optimizer {
                 ? typical
                 : limitSmallUnit(state[2 * count + index], typical);
         state[index] = state[index] * decay + slope * slope;
-        coefficients[index] -= learningRate * (slope / (Math.sqrt(state[index]) + EPSILON)) / unit;
+        coefficients[index] -=
+            learningRate * (slope / (Math.sqrt(state[index]) + EPSILON * labelScale)) / unit;
       }
     }
   }

@@ -1,12 +1,11 @@
 package io.ecstream.core.model;
 
 /**
- * FTRL-Proximal (McMahan et al., 2013) with alpha = the learning rate and beta = 1. The state is
- * the linear term z of each coefficient, followed by each sum of squared gradients n.
+ * FTRL-Proximal (McMahan et al., 2013) with alpha = the learning rate and beta = the label scale.
+ * The state is the linear term z of each coefficient, followed by each sum of squared gradients n.
  */
-record FtrlOptimizer(double learningRate, double l1, double l2) implements Optimizer {
-  private static final double BETA = 1;
-
+record FtrlOptimizer(double learningRate, double l1, double l2, double labelScale)
+    implements Optimizer {
   @Override
   public int getVariableCount() {
     return 2;
@@ -24,7 +23,7 @@ record FtrlOptimizer(double learningRate, double l1, double l2) implements Optim
     double penaltyFactor = index == count - 1 ? 0 : 1;
     state[count + index] = squaredSum;
     state[index] =
-        -value * ((BETA + Math.sqrt(squaredSum)) / learningRate + penaltyFactor * l2)
+        -value * ((labelScale + Math.sqrt(squaredSum)) / learningRate + penaltyFactor * l2)
             - Math.signum(value) * penaltyFactor * l1;
   }
 
@@ -57,7 +56,7 @@ record FtrlOptimizer(double learningRate, double l1, double l2) implements Optim
           excess <= 0
               ? 0
               : -Math.copySign(excess, state[index])
-                  / ((BETA + norm) / learningRate + penaltyFactor * l2);
+                  / ((labelScale + norm) / learningRate + penaltyFactor * l2);
     }
   }
 }

@@ -120,9 +120,16 @@ public final class Gradient {
 
   /** Returns the sums as float64 values, each within an ulp. */
   double[] toDoubles() {
+    return toDoubles(1);
+  }
+
+  /** Multiplies them by {@code labelScale}, the unit of the residuals. */
+  double[] toDoubles(double labelScale) {
     double[] sums = new double[coefficientCount];
     for (int digit = 0; digit < digits.length; digit++) {
-      double unit = Float64.computePowerOfTwo(Kernels.GRADIENT_GRID_EXPONENT + digit * DIGIT_BITS);
+      double unit =
+          Float64.computePowerOfTwo(Kernels.GRADIENT_GRID_EXPONENT + digit * DIGIT_BITS)
+              * labelScale;
       for (int index = 0; index < coefficientCount; index++) {
         sums[index] += (double) digits[digit][index] * unit;
       }

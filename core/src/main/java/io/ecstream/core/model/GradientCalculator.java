@@ -14,9 +14,10 @@ import org.jspecify.annotations.Nullable;
  * Sums the gradient terms of labelled rows, a {@link GradientBlock} at a time. One thread's scratch
  * space: not thread-safe.
  *
- * <p>A term is rounded to a multiple of 2^-86. A row whose largest term reaches 2^12 has a level
- * above 0, and each level makes its grid 2^48 times coarser. The level depends on that row alone,
- * so the sum does not depend on which rows share a block or a piece.
+ * <p>Residuals and terms are in units of the {@link LabelScale}. A term is rounded to a multiple of
+ * 2^-86. A row whose largest term reaches 2^12 has a level above 0, and each level makes its grid
+ * 2^48 times coarser. The level depends on that row alone, so the sum does not depend on which rows
+ * share a block or a piece.
  */
 final class GradientCalculator {
   private static final Kernels KERNELS = Kernels.getPreferred();
@@ -33,6 +34,7 @@ final class GradientCalculator {
   private final Loss loss;
   private final double gradientClip;
   private final double maxResidual;
+  private final double inverseLabelScale;
   private final int featureCount;
   private final boolean measuresFeatures;
   private final RowBlock rowBlock;
@@ -57,6 +59,7 @@ final class GradientCalculator {
     measuresFeatures = job.optimizer().type() == OptimizerSettings.Type.ADAPTIVE;
     gradientClip = job.optimizer().gradientClip();
     maxResidual = loss.getMaxResidual(gradientClip);
+    inverseLabelScale = 1 / job.labelScale();
     interceptIndex = Kernels.alignLength(featureCount);
     // The factor 2 covers the rounding of the clip factor.
     double maxTerm = 2 * maxResidual * Learner.MAX_SAMPLE_WEIGHT * Math.max(gradientClip, 1);
@@ -184,7 +187,7 @@ final class GradientCalculator {
       if (Double.isNaN(blockLabels[row])) {
         continue;
       }
-      double residual = predictions[row] - blockLabels[row];
+      double residual = (predictions[row] - blockLabels[row]) * inverseLabelScale;
       if (Math.abs(residual) > maxResidual) {
         residual = Math.copySign(maxResidual, residual);
       }

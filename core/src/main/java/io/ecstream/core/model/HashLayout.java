@@ -50,6 +50,10 @@ final class HashLayout {
 
   final List<Column> columns;
   final int tableSize;
+
+  /** The unit of the weights and the residuals that a {@link HashedWeights} stores. */
+  final double labelScale;
+
   final int[] regionStarts;
   final int[] regionSizes;
   private final int sharedSize;
@@ -62,6 +66,7 @@ final class HashLayout {
     int[] featureIndexes = listFeatureIndexes(features);
     int regionCount = features.stream().mapToInt(Feature::keepLatest).sum();
     tableSize = featureIndexes.length == 0 ? 0 : 1 << job.hashing().bits();
+    labelScale = job.labelScale();
     sharedSize = regionCount == 0 ? tableSize : tableSize / 2;
     regionStarts = new int[regionCount];
     regionSizes = new int[regionCount];

@@ -54,6 +54,9 @@ public final class HashedLookup {
           rowCount,
           weights.latestValues,
           (indexes, _) -> addWeights(entries, indexes, sums));
+      for (int row = 0; row < rowCount; row++) {
+        sums[row] *= layout.labelScale;
+      }
     }
     return sums;
   }

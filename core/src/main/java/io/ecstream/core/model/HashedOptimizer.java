@@ -25,6 +25,9 @@ final class HashedOptimizer {
   private final HashLayout layout;
   private final OptimizerSettings settings;
 
+  /** For weights in units of the label scale. The rate of SGD has no unit. */
+  private final double learningRate;
+
   private final SparseGradient gradient = new SparseGradient();
 
   /** So many indexes of the gradient belong to columns, and the later ones only to crosses. */
@@ -36,6 +39,9 @@ final class HashedOptimizer {
   HashedOptimizer(HashLayout layout, OptimizerSettings settings) {
     this.layout = layout;
     this.settings = settings;
+    learningRate =
+        settings.learningRate()
+            / (settings.type() == OptimizerSettings.Type.SGD ? 1 : layout.labelScale);
   }
 
   /** {@code values} has the labelled rows of each hashed column, and {@code residuals} their e. */
@@ -153,6 +159,6 @@ final class HashedOptimizer {
       squaredSum = squaredSum * decay + slope * slope;
       step = RATE_FACTOR * slope / (damping + Math.sqrt(squaredSum) + EPSILON);
     }
-    return HashedWeights.createEntry(weight - settings.learningRate() * step, squaredSum);
+    return HashedWeights.createEntry(weight - learningRate * step, squaredSum);
   }
 }

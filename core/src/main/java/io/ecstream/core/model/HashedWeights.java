@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  * float64[] r latest values, then r + 2 values of the history
  * </pre>
  *
- * <p>Every weight is a multiple of 2^-24 and at most 2^20 in magnitude, so the float64 sum of
- * {@link HashSettings#MAX_TERMS} weights is exact.
+ * <p>Stored values are in units of the {@link LabelScale}, and exported ones in those of the
+ * labels. Every stored weight is a multiple of 2^-24 and at most 2^20 in magnitude, so the float64
+ * sum of {@link HashSettings#MAX_TERMS} weights is exact.
  */
 public final class HashedWeights {
   /** The weights of a job without hashed columns. */
@@ -93,26 +94,34 @@ public final class HashedWeights {
       history[FIRST_LABEL_NUMBER + region] = Math.signum(latestValues[region]);
     }
     for (int index = 0; state.length > 0 && index < history.length; index++) {
-      history[index] = state[weights.length + index];
+      history[index] =
+          state[weights.length + index]
+              / (index == RESIDUAL_SQUARE_SUM ? layout.labelScale * layout.labelScale : 1);
       Ranges.requireRange(
           "a value of optimizer_state",
           history[index],
           0,
           index < FIRST_LABEL_NUMBER ? MAX_STATE_MAGNITUDE : MAX_LABEL_NUMBER);
     }
-    return new HashedWeights(importTable(weights, state), latestValues.clone(), history);
+    return new HashedWeights(
+        importTable(weights, state, layout.labelScale), latestValues.clone(), history);
   }
 
-  private static WeightTable importTable(double[] weights, double[] state) {
+  private static WeightTable importTable(double[] weights, double[] state, double labelScale) {
     long[] entries = new long[weights.length + 1];
     long id = TableReference.createEmpty(weights.length).id();
     int usedCount = 0;
     for (int index = 0; index < weights.length; index++) {
       double squaredSum = state.length == 0 ? 0 : state[index];
-      Ranges.requireRange("a value of hashed_weights", weights[index], -MAX_WEIGHT, MAX_WEIGHT);
+      Ranges.requireRange(
+          "a value of hashed_weights",
+          weights[index],
+          -MAX_WEIGHT * labelScale,
+          MAX_WEIGHT * labelScale);
       Ranges.requireRange(
           "a sum of squares in optimizer_state", squaredSum, 0, MAX_STATE_MAGNITUDE);
-      entries[index] = createEntry(weights[index], squaredSum);
+      entries[index] =
+          createEntry(weights[index] / labelScale, squaredSum / (labelScale * labelScale));
       id += TableReference.hashEntry(index, entries[index]);
       usedCount += entries[index] == 0 ? 0 : 1;
     }
@@ -188,8 +197,8 @@ public final class HashedWeights {
     return reference.size();
   }
 
-  public double[] exportWeights() {
-    return collectValues(WeightTable::getWeight, getSize());
+  public double[] exportWeights(double labelScale) {
+    return collectValues(entry -> WeightTable.getWeight(entry) * labelScale, getSize());
   }
 
   /** Returns the value that each region holds, or 0 for an unused region. */
@@ -198,9 +207,13 @@ public final class HashedWeights {
   }
 
   /** Returns each sum of squared gradients and then the history; nothing for {@link #NONE}. */
-  double[] exportState() {
-    double[] state = collectValues(WeightTable::getSquaredSum, getStateLength());
-    System.arraycopy(history, 0, state, getSize(), state.length - getSize());
+  double[] exportState(double labelScale) {
+    double squaredScale = labelScale * labelScale;
+    double[] state =
+        collectValues(entry -> WeightTable.getSquaredSum(entry) * squaredScale, getStateLength());
+    for (int index = 0; getSize() + index < state.length; index++) {
+      state[getSize() + index] = history[index] * (index == RESIDUAL_SQUARE_SUM ? squaredScale : 1);
+    }
     return state;
   }
 

@@ -12,6 +12,7 @@ import java.util.Set;
  *
  * @param columns only used to read inputs, and therefore not part of the fingerprint
  * @param challengers affect no result until one is {@linkplain #promoteChallenger promoted}
+ * @param labelScale see {@link LabelScale}
  */
 public record Job(
     List<Feature> features,
@@ -22,7 +23,8 @@ public record Job(
     int maxBatchEvents,
     InputColumns columns,
     HashSettings hashing,
-    List<Challenger> challengers) {
+    List<Challenger> challengers,
+    double labelScale) {
   public static final int DEFAULT_MAX_BATCH_EVENTS = 500;
   public static final int MAX_BATCH_FEATURE_BYTES = 4 << 20;
   public static final int MAX_FEATURES = 16_384;
@@ -43,11 +45,14 @@ public record Job(
           "batch.max_events is %d; use a number from 1 to %d"
               .formatted(maxBatchEvents, MAX_BATCH_EVENTS));
     }
+    LabelScale.validateScale(labelScale, loss);
+    optimizer.validateRanges(labelScale);
     validateOptimizer(optimizer, features, initialWeights, initialIntercept, maxBatchEvents);
     challengers = List.copyOf(challengers);
     Challenger.validateList(challengers);
     for (Challenger challenger : challengers) {
       try {
+        challenger.optimizer().validateRanges(labelScale);
         validateOptimizer(
             challenger.optimizer(), features, initialWeights, initialIntercept, maxBatchEvents);
       } catch (IllegalArgumentException e) {
@@ -63,7 +68,7 @@ public record Job(
     }
   }
 
-  /** Creates a job without challengers. */
+  /** Creates a job without challengers, with the default label scale. */
   public Job(
       List<Feature> features,
       List<Double> initialWeights,
@@ -82,7 +87,8 @@ public record Job(
         maxBatchEvents,
         columns,
         hashing,
-        List.of());
+        List.of(),
+        LabelScale.DEFAULT);
   }
 
   /** Creates a job with the default column names. */
@@ -125,7 +131,8 @@ public record Job(
         maxBatchEvents,
         columns,
         hashing,
-        challengers);
+        challengers,
+        labelScale);
   }
 
   public Job withMaxBatchEvents(int eventCount) {
@@ -138,7 +145,8 @@ public record Job(
         eventCount,
         columns,
         hashing,
-        challengers);
+        challengers,
+        labelScale);
   }
 
   public Job withColumns(InputColumns names) {
@@ -151,7 +159,8 @@ public record Job(
         maxBatchEvents,
         names,
         hashing,
-        challengers);
+        challengers,
+        labelScale);
   }
 
   public Job withHashing(HashSettings settings) {
@@ -164,7 +173,8 @@ public record Job(
         maxBatchEvents,
         columns,
         settings,
-        challengers);
+        challengers,
+        labelScale);
   }
 
   public Job withChallengers(List<Challenger> list) {
@@ -177,7 +187,8 @@ public record Job(
         maxBatchEvents,
         columns,
         hashing,
-        list);
+        list,
+        labelScale);
   }
 
   /**
@@ -212,7 +223,8 @@ public record Job(
    * other}.
    */
   public boolean hasSameHashLayout(Job other) {
-    return new HashLayout(this).hasSameIndexes(new HashLayout(other));
+    return labelScale == other.labelScale
+        && new HashLayout(this).hasSameIndexes(new HashLayout(other));
   }
 
   private static void validateOptimizer(

@@ -53,6 +53,9 @@ final class JobFingerprint {
       appendText("challenger", challenger.name());
       appendOptimizer(challenger.optimizer());
     }
+    if (job.labelScale() != LabelScale.DEFAULT) {
+      appendDouble("label_scale", job.labelScale());
+    }
   }
 
   private void appendOptimizer(OptimizerSettings optimizer) {

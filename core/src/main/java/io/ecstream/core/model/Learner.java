@@ -38,7 +38,7 @@ public final class Learner {
 
   public Learner(Job job) {
     this.job = job;
-    optimizer = Optimizer.create(job.optimizer());
+    optimizer = Optimizer.create(job);
     standardizer = new Standardizer(job.features());
     rowParameters = RowParameters.encodeJob(job);
     hashedIndexes = HashLayout.listFeatureIndexes(job.features());
@@ -280,7 +280,7 @@ public final class Learner {
     optimizer.applyUpdate(
         coefficients,
         state,
-        gradient.toDoubles(),
+        gradient.toDoubles(job.labelScale()),
         gradient.getMagnitudes(),
         gradient.getLabelledCount());
     return new Model(model.getVersion() + 1, coefficients, state, nextTable);
@@ -358,7 +358,7 @@ public final class Learner {
         0);
     for (int index = 0; index < coefficients.length; index++) {
       if (!(Math.abs(derived[index] - coefficients[index])
-          <= STATE_TOLERANCE * (1 + Math.abs(coefficients[index])))) {
+          <= STATE_TOLERANCE * (job.labelScale() + Math.abs(coefficients[index])))) {
         throw new IllegalArgumentException(
             "optimizer_state implies %s for coefficient %d, which is %s; remove the state from an edited model"
                 .formatted(derived[index], index, coefficients[index]));

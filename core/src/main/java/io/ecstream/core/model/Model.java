@@ -195,8 +195,8 @@ public final class Model {
   }
 
   /** Returns the optimizer state of the coefficients, followed by that of the hashed weights. */
-  public double[] exportState() {
-    double[] hashedState = hashedWeights.exportState();
+  public double[] exportState(double labelScale) {
+    double[] hashedState = hashedWeights.exportState(labelScale);
     double[] state = Arrays.copyOf(optimizerState, optimizerState.length + hashedState.length);
     System.arraycopy(hashedState, 0, state, optimizerState.length, hashedState.length);
     return state;

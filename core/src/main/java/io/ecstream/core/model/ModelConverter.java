@@ -24,8 +24,8 @@ final class ModelConverter {
     this.model = model;
     this.source = source;
     this.target = target;
-    sourceOptimizer = Optimizer.create(source.optimizer());
-    targetOptimizer = Optimizer.create(target.optimizer());
+    sourceOptimizer = Optimizer.create(source);
+    targetOptimizer = Optimizer.create(target);
     maxCoefficient = target.optimizer().getMaxCoefficient();
     coefficients = new double[target.getFeatureCount() + 1];
     state = targetOptimizer.createState(coefficients);

@@ -2,12 +2,17 @@ package io.ecstream.core.model;
 
 /** An update rule. Coefficients are the weights and then the intercept, which has no penalty. */
 interface Optimizer {
-  static Optimizer create(OptimizerSettings settings) {
+  static Optimizer create(Job job) {
+    OptimizerSettings settings = job.optimizer();
     return switch (settings.type()) {
       case SGD -> new SgdOptimizer(settings.learningRate(), settings.l2());
-      case ADAGRAD -> new AdagradOptimizer(settings.learningRate(), settings.l2());
-      case ADAPTIVE -> new AdaptiveOptimizer(settings.learningRate(), settings.l2());
-      case FTRL -> new FtrlOptimizer(settings.learningRate(), settings.l1(), settings.l2());
+      case ADAGRAD ->
+          new AdagradOptimizer(settings.learningRate(), settings.l2(), job.labelScale());
+      case ADAPTIVE ->
+          new AdaptiveOptimizer(settings.learningRate(), settings.l2(), job.labelScale());
+      case FTRL ->
+          new FtrlOptimizer(
+              settings.learningRate(), settings.l1(), settings.l2(), job.labelScale());
     };
   }
 

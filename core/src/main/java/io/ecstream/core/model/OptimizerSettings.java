@@ -7,6 +7,7 @@ package io.ecstream.core.model;
 public record OptimizerSettings(
     Type type, double learningRate, double l1, double l2, double gradientClip) {
   private static final double MAX_FACTOR = 1e20;
+  private static final double MAX_SCALED_RATE = 1e3;
   private static final double MIN_FTRL_LEARNING_RATE = 1e-20;
   private static final double MIN_GRADIENT_CLIP = 1e-6;
   private static final double MAX_GRADIENT_CLIP = 1e50;
@@ -16,12 +17,8 @@ public record OptimizerSettings(
   public static final OptimizerSettings DEFAULTS = createDefaults(Type.SGD);
 
   public OptimizerSettings {
-    double minLearningRate = type == Type.FTRL ? MIN_FTRL_LEARNING_RATE : 0;
-    Ranges.requireRange("optimizer.learning_rate", learningRate, minLearningRate, MAX_FACTOR);
     Ranges.requireRange("optimizer.l1", l1, 0, MAX_FACTOR);
     Ranges.requireRange("optimizer.l2", l2, 0, MAX_FACTOR);
-    Ranges.requireRange(
-        "optimizer.gradient_clip", gradientClip, MIN_GRADIENT_CLIP, MAX_GRADIENT_CLIP);
     if (l1 != 0 && type != Type.FTRL) {
       throw new IllegalArgumentException(
           "optimizer.l1 is "
@@ -32,6 +29,22 @@ public record OptimizerSettings(
 
   public static OptimizerSettings createDefaults(Type type) {
     return new OptimizerSettings(type, type.getDefaultLearningRate(), 0, 0, 100);
+  }
+
+  /** Checks the settings whose ranges depend on the job's {@link LabelScale}. */
+  void validateRanges(double labelScale) {
+    // The rate of every rule but SGD has the unit of the labels.
+    Ranges.requireRange(
+        "optimizer.learning_rate",
+        learningRate,
+        type == Type.FTRL ? MIN_FTRL_LEARNING_RATE * Math.min(labelScale, 1) : 0,
+        type == Type.SGD ? MAX_FACTOR : Math.max(MAX_FACTOR, MAX_SCALED_RATE * labelScale));
+    // A gradient term is bounded by a multiple of gradientClip * gradientClip * labelScale.
+    Ranges.requireRange(
+        "optimizer.gradient_clip",
+        gradientClip,
+        MIN_GRADIENT_CLIP,
+        MAX_GRADIENT_CLIP / Math.sqrt(Math.max(labelScale, 1)));
   }
 
   /** Refuses a coefficient from which an update could overflow. */

@@ -37,7 +37,7 @@ class HashedColumnsTest {
             .withOptimizer(JOB.optimizer())
             .withHashing(JOB.hashing()));
     trainRow("ACME", "2024-05-31", 1);
-    double[] weights = run.getModel().getHashedWeights().exportWeights();
+    double[] weights = run.getModel().getHashedWeights().exportWeights(1);
     assertThat(IntStream.range(0, weights.length).filter(index -> weights[index] != 0))
         .containsExactlyInAnyOrder(3103, 9114, 9719);
     assertThat(weights[3103]).isCloseTo(0.3 * 0.5 / (0.5 + 0.5), within(1e-7));
@@ -66,7 +66,8 @@ class HashedColumnsTest {
     assertThat(computeMargin("ACME", "d1")).isGreaterThan(withoutDate);
     assertThat(computeMargin("ACME", "d3")).isGreaterThan(withoutDate);
     // The customer, and two dates with their crosses.
-    assertThat(Arrays.stream(run.getModel().getHashedWeights().exportWeights()).filter(w -> w != 0))
+    assertThat(
+            Arrays.stream(run.getModel().getHashedWeights().exportWeights(1)).filter(w -> w != 0))
         .hasSize(5);
   }
 
@@ -124,13 +125,13 @@ class HashedColumnsTest {
           .isEqualTo(next);
       follower = follower.applyUpdate(next.encodeUpdate(previous));
       assertThat(follower).isEqualTo(next);
-      assertThat(follower.exportState()).isEqualTo(next.exportState());
+      assertThat(follower.exportState(1)).isEqualTo(next.exportState(1));
       versions.add(next);
-      versionWeights.add(next.getHashedWeights().exportWeights());
+      versionWeights.add(next.getHashedWeights().exportWeights(1));
     }
     assertThat(versions).map(version -> Model.fromBytes(version.toBytes())).isEqualTo(versions);
     assertThat(versions)
-        .map(version -> version.getHashedWeights().exportWeights())
+        .map(version -> version.getHashedWeights().exportWeights(1))
         .containsExactlyElementsOf(versionWeights);
     ByteBuffer update = versions.getLast().encodeUpdate(versions.get(38));
     assertThat(update.remaining())
@@ -154,9 +155,9 @@ class HashedColumnsTest {
                 .importModel(
                     20,
                     model.getCoefficients(),
-                    table.exportWeights(),
+                    table.exportWeights(1),
                     table.exportLatestValues(),
-                    model.exportState()))
+                    model.exportState(1)))
         .isEqualTo(model);
     assertThatIllegalArgumentException()
         .isThrownBy(
@@ -178,7 +179,7 @@ class HashedColumnsTest {
     run.updateJob(
         Job.withDefaults(List.of(Feature.createHashed("date", 3), CUSTOMER))
             .withHashing(JOB.hashing()));
-    assertThat(run.getModel().getHashedWeights().exportWeights()).containsOnly(0);
+    assertThat(run.getModel().getHashedWeights().exportWeights(1)).containsOnly(0);
     run.updateJob(Job.withDefaults(List.of(new Feature("customer", 0, 1))));
     assertThat(run.getModel().getHashedWeights()).isEqualTo(HashedWeights.NONE);
   }

@@ -102,6 +102,6 @@ class JobFingerprintTest {
         .as("the record components; add a new one to JobFingerprint as its class comment describes")
         // The names of the input columns affect no result, so they are not in the fingerprint.
         .filteredOn(name -> !name.equals("columns"))
-        .hasSize(24);
+        .hasSize(25);
   }
 }

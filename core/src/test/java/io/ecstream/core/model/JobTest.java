@@ -29,15 +29,26 @@ class JobTest {
   void refusesSettingsUnderWhichWeightsCanOverflow() {
     assertRefusal(
         "optimizer.learning_rate",
-        () -> new OptimizerSettings(OptimizerSettings.Type.SGD, 1e300, 0, 0, 1));
+        () ->
+            createJob(
+                1,
+                Loss.LOGISTIC,
+                new OptimizerSettings(OptimizerSettings.Type.SGD, 1e300, 0, 0, 1)));
     assertRefusal(
         "optimizer.learning_rate",
-        () -> new OptimizerSettings(OptimizerSettings.Type.FTRL, 0, 0, 0, 1));
+        () ->
+            createJob(
+                1, Loss.LOGISTIC, new OptimizerSettings(OptimizerSettings.Type.FTRL, 0, 0, 0, 1)));
     assertRefusal(
         "optimizer.l2", () -> new OptimizerSettings(OptimizerSettings.Type.SGD, 1, 0, -1, 1));
     assertRefusal(
         "optimizer.gradient_clip",
-        () -> new OptimizerSettings(OptimizerSettings.Type.SGD, 1, 0, 0, Double.POSITIVE_INFINITY));
+        () ->
+            createJob(
+                1,
+                Loss.LOGISTIC,
+                new OptimizerSettings(
+                    OptimizerSettings.Type.SGD, 1, 0, 0, Double.POSITIVE_INFINITY)));
     assertRefusal(
         "optimizer.l2 * batch.max_events",
         () ->

@@ -5,6 +5,7 @@ import io.ecstream.config.JobFile;
 import io.ecstream.config.ModelMessages;
 import io.ecstream.core.model.ConversionRule;
 import io.ecstream.core.model.Job;
+import io.ecstream.core.model.LabelScale;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
 import io.ecstream.protocol.CoefficientArrays;
@@ -276,6 +277,11 @@ public final class ChangeRequests {
       throw new IllegalArgumentException(
           "challengers need cluster version 6; upgrade every node, and run 'ecstream cluster finalize-upgrade'");
     }
+    if (job.labelScale() != LabelScale.DEFAULT
+        && replica.getState().getClusterVersion() < ClusterVersion.V6) {
+      throw new IllegalArgumentException(
+          "label_scale needs cluster version 6; remove it, or upgrade every node and run 'ecstream cluster finalize-upgrade'");
+    }
     TableLoader.validateHeap(job);
     if (!previous.columns().hasSameLabels(job.columns())) {
       // A producer may still use the columns of any earlier job.
@@ -313,7 +319,8 @@ public final class ChangeRequests {
       ConversionRule rule) {
     if (origin == null
         || !origin.getJob().features().equals(learner.getJob().features())
-        || !origin.getJob().hashing().equals(learner.getJob().hashing())) {
+        || !origin.getJob().hashing().equals(learner.getJob().hashing())
+        || (learner.hasHashedColumns() && !origin.getJob().hasSameHashLayout(learner.getJob()))) {
       throw new IllegalArgumentException(
           "the coefficients are for job_epoch %d, but the latest job (epoch %d) has other features or another scaling; import coefficients for that job"
               .formatted(request.getJobEpoch(), epoch));

@@ -122,14 +122,14 @@ final class ModelExports {
   private static ExportModelResponse.Builder createResponse(Export export, Model model) {
     ExportModelResponse.Builder response =
         ExportModelResponse.newBuilder()
-            .setCoefficients(ModelMessages.exportCoefficients(model))
+            .setCoefficients(ModelMessages.exportCoefficients(export.job(), model))
             .setModelVersion(model.getVersion())
             .setNextBatch(export.saved().getNextBatch())
             .setNextOffset(export.saved().getNextOffset())
             .setJobEpoch(export.saved().getJobEpoch())
             .setIsFrozen(export.saved().getIsFrozen());
     return export.request().getIncludesOptimizerState()
-        ? response.addAllOptimizerState(ModelMessages.exportState(model))
+        ? response.addAllOptimizerState(ModelMessages.exportState(export.job(), model))
         : response;
   }
 

@@ -58,7 +58,8 @@ class JobAndHistoryTest {
             new HashSettings(List.of(new HashSettings.Cross("z", "y")), 9),
             List.of(
                 new Challenger(
-                    "d", new OptimizerSettings(OptimizerSettings.Type.ADAGRAD, 8, 0, 10, 11))));
+                    "d", new OptimizerSettings(OptimizerSettings.Type.ADAGRAD, 8, 0, 10, 11))),
+            0x1p12);
     assertThat(
             JobCodec.decodeJob(
                 Protobufs.parseMessage(
@@ -66,7 +67,7 @@ class JobAndHistoryTest {
         .isEqualTo(job);
     assertThat(Job.class.getRecordComponents())
         .as("add a new component to JobCodec and to this test")
-        .hasSize(9);
+        .hasSize(10);
   }
 
   @Test

@@ -249,7 +249,11 @@ final class ExpectedResults {
     Invariant.MODEL_VERSION_IS_EXACT.requireCondition(
         export.getNextBatch() >= committedBatchCount
             && export.getModelVersion() == expected.getVersion()
-            && export.getCoefficients().equals(ModelMessages.exportCoefficients(expected)),
+            && export
+                .getCoefficients()
+                .equals(
+                    ModelMessages.exportCoefficients(
+                        jobsByFirstVersion.floorEntry(expected.getVersion()).getValue(), expected)),
         () ->
             "the export after %d entries is %s, not %s"
                 .formatted(committedBatchCount, export, expected));

@@ -130,7 +130,7 @@ final class JobAdministrator implements Administrator {
     Learner learner = new Learner(job);
     Arrays.stream(learner.getHashedIndexes()).forEach(index -> weights[index] = 0);
     Coefficients coefficients =
-        ModelMessages.exportCoefficients(learner.createInitialModel()).toBuilder()
+        ModelMessages.exportCoefficients(learner.getJob(), learner.createInitialModel()).toBuilder()
             .clearWeights()
             .addAllWeights(Doubles.asList(weights))
             .clearHashedWeights()

@@ -3,6 +3,7 @@ package io.ecstream.server.metadata.models;
 import io.ecstream.config.JobDescriptions;
 import io.ecstream.core.model.Challenger;
 import io.ecstream.core.model.Job;
+import io.ecstream.core.model.LabelScale;
 import io.ecstream.core.model.Loss;
 import io.ecstream.core.model.OptimizerSettings;
 import io.ecstream.protocol.v1.JobDescription;
@@ -31,6 +32,9 @@ public final class JobCodec {
             .setGradientClip(optimizer.gradientClip())
             .setMaxBatchEvents(job.maxBatchEvents());
     job.challengers().forEach(challenger -> entry.addChallengers(encodeChallenger(challenger)));
+    if (job.labelScale() != LabelScale.DEFAULT) {
+      entry.setLabelScale(job.labelScale());
+    }
     return entry.build();
   }
 
@@ -50,7 +54,8 @@ public final class JobCodec {
         entry.getMaxBatchEvents(),
         JobDescriptions.getColumns(description),
         JobDescriptions.getHashSettings(description),
-        entry.getChallengersList().stream().map(JobCodec::decodeChallenger).toList());
+        entry.getChallengersList().stream().map(JobCodec::decodeChallenger).toList(),
+        entry.hasLabelScale() ? entry.getLabelScale() : LabelScale.DEFAULT);
   }
 
   private static ChallengerEntry encodeChallenger(Challenger challenger) {
