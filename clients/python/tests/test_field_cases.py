@@ -22,6 +22,8 @@ def list_features(entry: str | dict[str, Any]) -> list[dict[str, Any]]:
     if isinstance(entry, str):
         return [{"name": entry, "scale": 1}]
     column = entry["name"]
+    if entry.get("hashed"):
+        return [{"name": column, "scale": 1, "column": column, "is_hashed": True}]
     return [
         {"name": f"{column}={category}", "scale": 1, "column": column, "category": category}
         | {"is_exact": entry.get("match") == "exact"}

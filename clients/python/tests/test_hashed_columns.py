@@ -1,5 +1,6 @@
 """Hashed columns in frames, arrays and models."""
 
+import enum
 from pathlib import Path
 
 import numpy as np
@@ -39,6 +40,27 @@ def test_a_frame_is_cleaned_as_a_csv_is() -> None:
 
     assert encode_column(values) == [ACME, SEVEN, 1103052384574, -1, -1, hash_text("none")]
     assert encode_column([7.0, np.nan]) == [SEVEN, -1]
+
+
+@pytest.mark.parametrize("dtype", ["object", "string", None])
+def test_a_string_has_the_hash_of_its_characters(dtype: str | None) -> None:
+    customer_type = enum.Enum("customer_type", {"ACME_CORP": "ACME"}, type=str)
+    texts = ["AB\0x", "AB\0y", "AB"]
+
+    assert encode_column(pd.Series([*customer_type, None], dtype=dtype)) == [ACME, -1]
+    assert encode_column(pd.Series(texts, dtype=dtype)) == [hash_text(text) for text in texts]
+
+
+@pytest.mark.parametrize(
+    ("dtype", "limit"),
+    [("float64", 2**53), ("float32", 2**24), ("Float32", 2**24), ("float16", 2**11), ("O", 2**53)],
+)
+def test_a_whole_float_is_an_integer_unless_it_may_be_rounded(dtype: str, limit: int) -> None:
+    values = pd.Series([limit - 1.0, -float(limit)], dtype=dtype)
+
+    assert encode_column(values[:1]) == [hash_text(str(limit - 1))]
+    with pytest.raises(InvalidEventError, match=r"column 'customer'.* rounded.*dtype=str"):
+        encode_column(values)
 
 
 def test_a_long_value_is_refused() -> None:

@@ -3,7 +3,7 @@
 import re
 import unicodedata
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from decimal import Decimal
 from typing import Any, Literal
 
@@ -11,7 +11,12 @@ import numpy as np
 import pandas as pd
 from numpy.typing import NDArray
 
-from ecstream._numbers import convert_numbers, is_missing_word
+from ecstream._numbers import (
+    convert_numbers,
+    get_exact_integer_limit,
+    is_missing_word,
+    strip_spaces,
+)
 from ecstream.errors import InvalidEventError
 from ecstream.hashing import hash_text
 
@@ -65,8 +70,8 @@ class FrameColumns:
         """`label_values` spell the classes 0 and 1; None if the labels are numbers."""
         if label_values is None:
             return self.convert_column(name)
-        indexes, values = pd.factorize(self.get_column(name))
-        labels = [_find_label(name, str(value), label_values) for value in values]
+        indexes, texts = _index_texts(self.get_column(name), _format_text)
+        labels = [_find_label(name, text, label_values) for text in texts]
         # The index of a missing value is -1.
         return np.array([*labels, np.nan])[indexes]
 
@@ -117,16 +122,7 @@ class _TextColumn:
         self, name: str, column: "pd.Series[Any]", matcher: "_ValueMatcher | _ExactMatcher"
     ) -> None:
         try:
-            if column.dtype == object:
-                # As objects, True and 1 would be one value.
-                keys = column.map(matcher.format_value, na_action="ignore")
-                self._value_indexes, values = pd.factorize(keys)
-                texts = list(values)
-            else:
-                self._value_indexes, values = pd.factorize(column)
-                # pandas.factorize widens float16, whose shortest decimal form is the category.
-                dtype = np.float16 if column.dtype == np.float16 else None
-                texts = [matcher.format_value(value) for value in np.asarray(values, dtype)]
+            self._value_indexes, texts = _index_texts(column, matcher.format_value)
         except TypeError as error:
             raise InvalidEventError(f"column {name!r} has {error}") from error
         # The index of a missing value is -1.
@@ -182,7 +178,7 @@ class _ExactMatcher:
 
     def find_key(self, text: str) -> str:
         """Ignores surrounding whitespace, the Unicode form of accents and an integer's ".0"."""
-        key = _compose_text(text.replace("\xa0", " ").strip())
+        key = _compose_text(strip_spaces(text))
         return key.removesuffix(".0") if _INTEGER_AS_FLOAT.fullmatch(key) else key
 
 
@@ -222,7 +218,44 @@ def _create_matcher(
 def _format_category(value: object) -> str:
     if not isinstance(value, str | int | float | Decimal | np.integer | np.floating | np.bool):
         raise TypeError(f"{value!r:.80}, expected a string, a number, a boolean or a missing value")
-    return str(value)
+    if isinstance(value, float | np.floating) and value != 0 and float(value).is_integer():
+        if abs(float(value)) >= get_exact_integer_limit(np.asarray(value).dtype):
+            raise TypeError(
+                f"{value}, a floating-point number that may have been rounded; "
+                "read the column with dtype=str"
+            )
+        return str(int(value))
+    return _format_text(value)
+
+
+def _format_text(value: object) -> str:
+    """A subclass, such as an enumeration, can print something other than its value."""
+    if isinstance(value, str):
+        return str.__str__(value)
+    if isinstance(value, int) and not isinstance(value, bool):
+        return int.__repr__(value)
+    return float.__repr__(value) if isinstance(value, float) else str(value)
+
+
+def _index_texts(
+    column: "pd.Series[Any]", format_value: Callable[[object], str]
+) -> tuple[NDArray[np.intp], list[str]]:
+    """Returns each row's index among the distinct texts, or -1 if it is missing, and the texts."""
+    if column.dtype != object and not isinstance(column.dtype, pd.StringDtype):
+        indexes, values = pd.factorize(column)
+        # pandas.factorize widens float16, whose shortest decimal form is the category.
+        dtype = np.float16 if column.dtype == np.float16 else None
+        return indexes, [format_value(value) for value in np.asarray(values, dtype)]
+    # pandas.factorize compares strings only up to a NUL, and takes True and 1 for one value.
+    is_present = column.notna().to_numpy()
+    keys = [
+        value if type(value) is str else format_value(value)
+        for value in column[is_present].tolist()
+    ]
+    indexes_by_text = {text: index for index, text in enumerate(dict.fromkeys(keys))}
+    indexes = np.full(len(column), -1, np.intp)
+    indexes[is_present] = [indexes_by_text[key] for key in keys]
+    return indexes, list(indexes_by_text)
 
 
 def _find_label(column_name: str, text: str, label_values: tuple[str, str]) -> float:
@@ -240,7 +273,7 @@ def _find_label(column_name: str, text: str, label_values: tuple[str, str]) -> f
 
 def _normalize_value(text: str) -> str | Decimal:
     """Values are equal without regard to case and surrounding whitespace, and 2.0 equals 2."""
-    value = text.replace("\xa0", " ").strip().lower()
+    value = strip_spaces(text).lower()
     is_number = len(value) <= _MAX_NUMBER_LENGTH and _NUMBER.fullmatch(value)
     return Decimal(value) if is_number else value
 

@@ -7,6 +7,7 @@ from itertools import count
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from ecstream._numbers import get_exact_integer_limit
 from ecstream._packing.text import TextColumn
 from ecstream.errors import InvalidEventError
 
@@ -54,7 +55,7 @@ def convert_event_ids(event_ids: EventIds) -> tuple[NDArray[np.int64], TextColum
 
 def _convert_float_ids(event_ids: NDArray[np.floating]) -> NDArray[np.int64]:
     """Accepts whole numbers that are too small to have been rounded, such as 12.0."""
-    limit = 2.0 ** min(np.finfo(event_ids.dtype).nmant + 1, 53)
+    limit = get_exact_integer_limit(event_ids.dtype)
     is_valid = (np.abs(event_ids) < limit) & (event_ids == np.trunc(event_ids))
     if not is_valid.all():
         row = int(np.argmin(is_valid))

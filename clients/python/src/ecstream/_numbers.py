@@ -10,6 +10,11 @@ from ecstream.errors import InvalidEventError
 
 _COMPLEX_TYPES = (complex, np.complexfloating)
 _MISSING_WORDS = ("", "na", "n/a", "#n/a", "<na>", "nan", "null", "none", "?", "\\n")
+# That of `str.strip`, without U+0085 and the no-break spaces U+00A0, U+2007 and U+202F.
+_WHITESPACE = (
+    "\t\n\v\f\r\x1c\x1d\x1e\x1f \u1680\u2000\u2001\u2002\u2003\u2004\u2005\u2006\u2008\u2009"
+    "\u200a\u2028\u2029\u205f\u3000"
+)
 _VALUES_BY_WORD = {
     **dict.fromkeys(_MISSING_WORDS, math.nan),
     **dict.fromkeys(("true", "t", "yes", "y"), 1.0),
@@ -17,8 +22,18 @@ _VALUES_BY_WORD = {
 }
 
 
+def strip_spaces(text: str) -> str:
+    """Replaces no-break spaces, and then strips what Java's `String.strip` does."""
+    return text.replace("\xa0", " ").strip(_WHITESPACE)
+
+
 def is_missing_word(text: str) -> bool:
-    return text.strip().lower() in _MISSING_WORDS
+    return strip_spaces(text).lower() in _MISSING_WORDS
+
+
+def get_exact_integer_limit(dtype: np.dtype[np.floating]) -> float:
+    """Returns the magnitude from which a float of `dtype` may be a rounded integer."""
+    return float(2 ** min(np.finfo(dtype).nmant + 1, 53))
 
 
 def convert_numbers(description: str, values: ArrayLike) -> NDArray[np.float64]:

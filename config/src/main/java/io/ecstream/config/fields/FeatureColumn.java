@@ -1,5 +1,6 @@
 package io.ecstream.config.fields;
 
+import com.google.common.base.CharMatcher;
 import io.ecstream.config.JobDescriptions;
 import io.ecstream.core.model.CategoryMatch;
 import io.ecstream.core.model.LabelValues;
@@ -25,6 +26,9 @@ public final class FeatureColumn {
   private record Encoding(List<Integer> matchedIndexes, double otherValue) {}
 
   private static final Encoding MISSING = new Encoding(List.of(), Double.NaN);
+
+  private static final CharMatcher FLOAT_SYNTAX = CharMatcher.anyOf(".eE");
+  private static final double MIN_ROUNDED_INTEGER = 0x1p53;
 
   private final Key key;
   private final int[] featureIndexes;
@@ -101,9 +105,16 @@ public final class FeatureColumn {
    * Returns the text for {@link #encodeText} of a number or a boolean that is not given as text,
    * such as a JSON number. It has no spelling of its own, so it matches a category by value.
    *
-   * @throws InvalidEventException if several categories have that value
+   * @throws InvalidEventException if several categories have that value, or it may be rounded
    */
   public String findScalarText(String scalar) {
+    if (FLOAT_SYNTAX.matchesAnyOf(scalar)
+        && Character.isDigit(scalar.charAt(scalar.length() - 1))
+        && Math.abs(Double.parseDouble(scalar)) >= MIN_ROUNDED_INTEGER) {
+      throw new InvalidEventException(
+          "field '%s' is %s, a floating-point number that may have been rounded; send it as a string or an integer"
+              .formatted(getName(), scalar));
+    }
     List<String> categories =
         isExact() ? categoriesByScalar.get(LabelValues.normalizeValue(scalar)) : null;
     if (categories != null && categories.size() > 1) {
