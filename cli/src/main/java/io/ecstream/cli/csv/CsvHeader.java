@@ -3,6 +3,7 @@ package io.ecstream.cli.csv;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecordHandler;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import io.ecstream.cli.csv.HeaderCandidates.Candidate;
 import io.ecstream.config.fields.FieldNames;
 import io.ecstream.core.model.InputColumns;
@@ -182,8 +183,8 @@ public record CsvHeader(
     return CsvReader.builder()
         .fieldSeparator(delimiter)
         .trimWhitespacesAroundQuotes(isPadded)
-        .allowExtraFields(true)
-        .allowMissingFields(true);
+        .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .missingFieldStrategy(FieldMismatchStrategy.IGNORE);
   }
 
   CsvException createFieldException(long rowLine, int column, String value, String reason) {
