@@ -49,17 +49,19 @@ final class EventLineMatcher {
    * title such as "Year,2024,,".
    */
   boolean matchesSkippedLine(String line) {
-    List<String> fields = splitFields(line);
+    List<String> rawFields = splitFields(line);
+    List<String> fields = rawFields.stream().map(String::strip).toList();
     return hasColumns(fields)
-        && (resemblesEvent(fields) || (numberColumns.length > 0 && isValidEvent(fields)))
+        && (resemblesEvent(fields) || isValidEvent(fields, rawFields))
         && hasThirdValue(fields);
   }
 
   /** Returns whether a line of a record with a quoted line break is an event. */
   boolean matchesQuotedLine(String line) {
-    List<String> fields = splitFields(line);
+    List<String> rawFields = splitFields(line);
+    List<String> fields = rawFields.stream().map(String::strip).toList();
     return hasColumns(fields)
-        && (isValidEvent(fields) || (resemblesEvent(fields) && hasThirdValue(fields)));
+        && (isValidEvent(fields, rawFields) || (resemblesEvent(fields) && hasThirdValue(fields)));
   }
 
   private List<String> splitFields(String line) {
@@ -68,7 +70,7 @@ final class EventLineMatcher {
             .matcher(line)
             .replaceAll(match -> Matcher.quoteReplacement(match.group().replace(delimiter, "")))
             .replace("\"", "");
-    return Arrays.stream(delimiterPattern.split(unquotedLine, -1)).map(String::strip).toList();
+    return List.of(delimiterPattern.split(unquotedLine, -1));
   }
 
   /** Returns whether there is a field for each named column, and a valid label. */
@@ -77,11 +79,11 @@ final class EventLineMatcher {
   }
 
   /** Returns whether there is an id, a number or a category, and no text in a numeric column. */
-  private boolean isValidEvent(List<String> fields) {
+  private boolean isValidEvent(List<String> fields, List<String> rawFields) {
     return (eventIdColumn < 0 || !fields.get(eventIdColumn).isEmpty())
         && Arrays.stream(numberColumns)
             .noneMatch(column -> column != labelColumn && NumberParser.isText(fields.get(column)))
-        && (hasCategory.test(fields)
+        && (hasCategory.test(rawFields)
             || Arrays.stream(numberColumns).anyMatch(column -> !fields.get(column).isEmpty()));
   }
 
