@@ -153,7 +153,10 @@ final class AdmissionExchange {
       status.setConfirmedList(confirmedList);
     }
     request.getHistoryMarksMap().entrySet().stream()
-        .filter(mark -> !hasHistory.test(mark.getValue()))
+        .filter(
+            mark ->
+                !hasHistory.test(mark.getValue())
+                    || applier.continuesEarlierRestore(mark.getKey(), mark.getValue()))
         .forEach(mark -> status.addMissingMarkIds(mark.getKey()));
     sendMessage(requesterId, request.toBuilder().setStatus(status).build());
   }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.ecstream.server.wire.HistoryPosition;
 import io.ecstream.server.wire.WitnessList;
 import io.ecstream.server.wire.WitnessReport;
+import java.util.List;
 import java.util.Optional;
 
 /** A replicated log among the controllers. All methods and callbacks run on the role thread. */
@@ -26,6 +27,12 @@ public interface Consensus {
 
     /** Returns whether the applied entries are verified to start with {@code position}. */
     boolean containsPosition(HistoryPosition position);
+
+    /**
+     * Returns whether {@code witnessId} has a session after {@code incarnation}, or opens one in
+     * {@code unappliedEntries}.
+     */
+    boolean hasLaterSession(String witnessId, long incarnation, List<ByteString> unappliedEntries);
 
     /** Returns the latest witness list that the applied entries confirm, or one of epoch 0. */
     WitnessList getConfirmedList();

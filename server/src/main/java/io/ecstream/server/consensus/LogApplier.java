@@ -143,6 +143,20 @@ final class LogApplier {
     };
   }
 
+  /**
+   * Returns whether a restore wrote {@code mark}, and the log, committed or not, continues an
+   * earlier restore of that backup: {@code witnessId} replaces the mark before it opens a session.
+   */
+  boolean continuesEarlierRestore(String witnessId, HistoryPosition mark) {
+    return mark.hasRestoredIncarnation()
+        && stateMachine.hasLaterSession(
+            witnessId,
+            mark.getRestoredIncarnation(),
+            log.readEntriesAfter(appliedPosition.index(), Long.MAX_VALUE).stream()
+                .map(RaftEntry::getContent)
+                .toList());
+  }
+
   /** Returns the latest witness list that the log, committed or not, confirms. */
   WitnessList findConfirmedList() {
     if (!log.containsPosition(scannedPosition)

@@ -218,6 +218,16 @@ public final class ControllerRole implements Role {
     }
 
     @Override
+    public boolean hasLaterSession(
+        String witnessId, long incarnation, List<ByteString> unappliedEntries) {
+      return state.getSession(witnessId).getIncarnation() > incarnation
+          || unappliedEntries.stream()
+              .map(entry -> Protobufs.parseMessage(Proposal.parser(), entry))
+              .anyMatch(
+                  proposal -> proposal.hasOpenSession() && proposal.getNodeId().equals(witnessId));
+    }
+
+    @Override
     public WitnessList getConfirmedList() {
       return state.getMembers().getMembership().getConfirmedList();
     }

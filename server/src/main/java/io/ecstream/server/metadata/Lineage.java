@@ -21,8 +21,12 @@ public final class Lineage {
   /** Oldest first, and never empty. */
   private final List<LineageSegment> segments;
 
+  /** The last of {@code segments} that a restore wrote, or the default instance. */
+  private LineageSegment lastRestore = LineageSegment.getDefaultInstance();
+
   Lineage(MetadataSnapshot snapshot) {
     segments = new ArrayList<>(snapshot.getLineageList());
+    segments.stream().filter(LineageSegment::getIsRestore).forEach(found -> lastRestore = found);
     if (segments.isEmpty()) {
       segments.add(LineageSegment.getDefaultInstance());
     }
@@ -36,6 +40,19 @@ public final class Lineage {
 
   public LineageSegment getLastSegment() {
     return segments.getLast();
+  }
+
+  /** Returns the end offset of the last backup that was restored, or 0. */
+  long getRestoredOffset() {
+    return lastRestore.getFirstOffset();
+  }
+
+  /**
+   * Returns whether a restore follows {@code position}, which is a prefix of this history. A node
+   * there may have results and models of the discarded entries, which it received before them.
+   */
+  public boolean isRestoredAfter(HistoryPosition position) {
+    return position.getEntryCount() > 0 && position.getEntryCount() <= lastRestore.getFirstEntry();
   }
 
   public boolean containsToken(long token) {
@@ -70,8 +87,8 @@ public final class Lineage {
 
   void appendSegment(LineageSegment segment) {
     segments.add(segment);
-    if (segments.size() > MAX_SEGMENT_COUNT) {
-      segments.removeFirst();
+    if (segments.size() > MAX_SEGMENT_COUNT && segments.removeFirst().equals(lastRestore)) {
+      lastRestore = LineageSegment.getDefaultInstance();
     }
   }
 

@@ -498,7 +498,9 @@ public final class MetadataState {
         && TableRules.areTablesSafe(this, report.getCheckpoint())) {
       modelHistory.recordCheckpoint(order.getCheckpoint(), report.getCheckpoint(), limits);
       order.advanceCheckpoint(report.getCheckpoint());
-      subscriptions.expireLaggingSubscriptions(order.getCheckpoint().getNextOffset());
+      subscriptions.expireLaggingSubscriptions(
+          order.getCheckpoint().getNextOffset(),
+          getClusterVersion() >= ClusterVersion.V6 ? lineage.getRestoredOffset() : 0);
     }
     return Outcome.APPLIED;
   }

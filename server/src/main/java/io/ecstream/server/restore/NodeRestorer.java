@@ -17,12 +17,14 @@ import io.ecstream.server.consensus.RestoredLog;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.results.ResultKey;
 import io.ecstream.server.results.ResultStore;
+import io.ecstream.server.runtime.ClusterVersion;
 import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.storage.Disk;
 import io.ecstream.server.storage.FileDisk;
 import io.ecstream.server.storage.SegmentFileWriter;
 import io.ecstream.server.tables.TableParts;
 import io.ecstream.server.wire.MetadataSnapshot;
+import io.ecstream.server.wire.SessionState;
 import io.ecstream.server.wire.SinkPairState;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -54,10 +56,15 @@ public final class NodeRestorer {
     this.backup = backup;
     this.clusterId = clusterId;
     try {
-      state = MetadataState.fromSnapshot(MetadataSnapshot.parseFrom(backup.getMetadata()));
+      state = createRestoredState(MetadataSnapshot.parseFrom(backup.getMetadata()));
     } catch (FatalNodeException e) {
       throw new IOException("cannot restore the backup: " + e.getMessage(), e);
     }
+  }
+
+  /** Returns the random id that the cluster of {@code backup} drew at its first start. */
+  public static long readHistoryId(BackupState backup) throws IOException {
+    return MetadataSnapshot.parseFrom(backup.getMetadata()).getDefinition().getHistoryId();
   }
 
   /** Restores the empty data directories of {@code nodes}, which include no processor. */
@@ -92,7 +99,7 @@ public final class NodeRestorer {
     for (Map.Entry<NodeConfig, Disk> entry : disks.entrySet()) {
       if (entry.getKey().role() != NodeRole.CONTROLLER) {
         SegmentFileWriter history = SegmentFileWriter.createForHistory(entry.getValue(), random);
-        history.appendRecord(state.createHistoryMark().toByteString(), ByteString.EMPTY);
+        history.appendRecord(createMark(entry.getKey().id()).toByteString(), ByteString.EMPTY);
         history.syncRecords();
         tableWriters.add(SegmentFileWriter.createForTables(entry.getValue(), random));
       }
@@ -112,10 +119,35 @@ public final class NodeRestorer {
             entry.getValue(),
             clusterId,
             state.getPosition(),
-            backup.getMetadata(),
+            state.toSnapshot().toByteString(),
             random.nextLong());
       }
     }
+  }
+
+  private static MetadataState createRestoredState(MetadataSnapshot saved) {
+    MetadataState savedState = MetadataState.fromSnapshot(saved);
+    MetadataSnapshot.Builder restored = saved.toBuilder();
+    restored.getLineageBuilder(saved.getLineageCount() - 1).setIsRestore(true);
+    // The lag rule of version 5 would release those results at the first start.
+    if (savedState.getClusterVersion() < ClusterVersion.V6
+        && savedState
+            .getSubscriptions()
+            .hasLaggingSubscription(savedState.getOrder().getNextOffset())) {
+      restored.getDefinitionBuilder().setFormatVersion(ClusterVersion.V6);
+    }
+    return MetadataState.fromSnapshot(restored.build());
+  }
+
+  /**
+   * Every restore of one file has the same position. The node's incarnation tells this restore from
+   * an earlier one, in whose log the node has opened a later session.
+   */
+  private MetadataSnapshot createMark(String nodeId) {
+    long incarnation = state.getSession(nodeId).getIncarnation();
+    return state.createHistoryMark().toBuilder()
+        .putSessions(nodeId, SessionState.newBuilder().setIncarnation(incarnation).build())
+        .build();
   }
 
   private void writeTables(Iterator<BackupTable> tables, List<SegmentFileWriter> writers)

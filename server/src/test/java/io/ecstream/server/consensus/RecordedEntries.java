@@ -37,6 +37,12 @@ final class RecordedEntries implements Consensus.StateMachine {
   }
 
   @Override
+  public boolean hasLaterSession(
+      String witnessId, long incarnation, List<ByteString> unappliedEntries) {
+    return false;
+  }
+
+  @Override
   public WitnessList getConfirmedList() {
     return WitnessList.getDefaultInstance();
   }

@@ -126,6 +126,12 @@ final class ReleasedEntries {
     }
 
     @Override
+    public boolean hasLaterSession(
+        String witnessId, long incarnation, List<ByteString> unappliedEntries) {
+      return target.hasLaterSession(witnessId, incarnation, unappliedEntries);
+    }
+
+    @Override
     public WitnessList getConfirmedList() {
       return target.getConfirmedList();
     }

@@ -62,7 +62,8 @@ public final class HistoryFilter {
     return !message.hasHistoryPosition()
         || (position.getSkipCount() == getSkipCount()
             && (position.getSegmentToken() == getSegmentToken()
-                || state.getLineage().containsPosition(position, state.getAppliedCount())))
+                || (state.getLineage().containsPosition(position, state.getAppliedCount())
+                    && !state.getLineage().isRestoredAfter(position))))
         // A holder without metadata only reports the micro-batches as missing.
         || (message.hasDispatchRequest() && !replica.isDefinitionVerified());
   }

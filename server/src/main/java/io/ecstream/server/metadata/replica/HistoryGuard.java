@@ -43,12 +43,25 @@ final class HistoryGuard {
   }
 
   HistoryPosition getMarkedPosition() {
-    return HistoryPosition.newBuilder()
-        .setTerm(getMarkedSegment().getTerm())
-        .setEntryCount(mark.getAppliedCount())
-        .setHistoryHash(mark.getHistoryHash())
-        .setSegmentToken(getMarkedSegment().getToken())
-        .build();
+    HistoryPosition.Builder position =
+        HistoryPosition.newBuilder()
+            .setTerm(getMarkedSegment().getTerm())
+            .setEntryCount(mark.getAppliedCount())
+            .setHistoryHash(mark.getHistoryHash())
+            .setSegmentToken(getMarkedSegment().getToken());
+    mark.getSessionsMap()
+        .values()
+        .forEach(session -> position.setRestoredIncarnation(session.getIncarnation()));
+    return position.build();
+  }
+
+  /**
+   * Returns whether the mark is still the one that a restore wrote. The node must not open a
+   * session until it is replaced, so that a log with such a session is known to continue another
+   * restore.
+   */
+  boolean hasRestoredMark() {
+    return mark.getSessionsCount() > 0;
   }
 
   /** Stops the node unless {@code state} is verified to continue the mark and {@code known}. */
@@ -59,6 +72,18 @@ final class HistoryGuard {
         || !state.containsPosition(known)) {
       throw createContradiction(known.getEntryCount());
     }
+    if (state.getLineage().isRestoredAfter(known)) {
+      throw new FatalNodeException(
+          "the controllers' history contradicts this node's data, which is from before the restore of a backup; empty this node's data_directory");
+    }
+    mark.getSessionsMap()
+        .forEach(
+            (nodeId, restored) -> {
+              if (state.getSession(nodeId).getIncarnation() > restored.getIncarnation()) {
+                throw new FatalNodeException(
+                    "the controllers' history contradicts the restore of this node, because it continues an earlier restore of the same backup; restore the controllers too or, to join that history, empty this node's data_directory");
+              }
+            });
   }
 
   /** Stops the node if the mark has {@code appliedCount} and another {@code historyHash}. */

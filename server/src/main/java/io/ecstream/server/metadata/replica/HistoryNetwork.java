@@ -11,7 +11,7 @@ import java.util.Set;
 
 /**
  * Adds the replica's position, for the receiver's {@link HistoryFilter}, to the messages whose
- * content can enter a result.
+ * content can enter a result, or that describe the sender's micro-batches and offsets.
  *
  * @param maxSkipCount once the replica has applied more skips, nothing is sent
  */
@@ -37,7 +37,9 @@ record HistoryNetwork(Network network, MetadataReplica replica, int maxSkipCount
               HANDOFF,
               TRAINED_MODELS,
               RESULT_SHIPMENT,
-              FETCHED_RESULTS ->
+              FETCHED_RESULTS,
+              SINK_PROGRESS,
+              COPY_REPORT ->
               message.toBuilder().setHistoryPosition(position).build();
           default -> message;
         });

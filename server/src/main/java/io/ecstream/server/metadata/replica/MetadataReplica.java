@@ -278,7 +278,9 @@ public final class MetadataReplica {
     followControllers(nowNanos);
     if (hasSnapshot) {
       historyGuard.recordProgress(state, nowNanos);
-      commandChannel.poll(state, nowNanos);
+      if (!historyGuard.hasRestoredMark()) {
+        commandChannel.poll(state, nowNanos);
+      }
     }
   }
 

@@ -5,6 +5,7 @@ import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.ResultSpan;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.ToLongFunction;
 
 /** The range and the backlog charge of the retained results. */
 final class ResultSpans {
@@ -39,13 +40,13 @@ final class ResultSpans {
   }
 
   /**
-   * Returns the charge of the spans that end after {@code startOffset}, up to {@code endOffset}.
+   * Sums {@code field} of the spans that end after {@code startOffset}, up to {@code endOffset}.
    */
-  long sumChargedBytes(long startOffset, long endOffset) {
+  long sumSpans(ToLongFunction<ResultSpan> field, long startOffset, long endOffset) {
     return spans.stream()
         .takeWhile(span -> span.getEndOffset() <= endOffset)
         .filter(span -> span.getEndOffset() > startOffset)
-        .mapToLong(ResultSpan::getChargedBytes)
+        .mapToLong(field)
         .sum();
   }
 

@@ -21,6 +21,7 @@ import io.ecstream.server.metadata.members.SinkPairTable;
 import io.ecstream.server.wire.MetadataLimits;
 import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.OpenShards;
+import io.ecstream.server.wire.ResultSpan;
 import io.ecstream.server.wire.SkipMarks;
 import io.ecstream.server.wire.SkipResults;
 import io.grpc.Status;
@@ -179,7 +180,12 @@ public final class SubscriptionTable {
 
   /** Returns the charge of the consumed results that are retained from {@code startOffset} on. */
   long sumConsumedBytes(long startOffset) {
-    return spans.sumChargedBytes(startOffset, findConsumedOffset());
+    return spans.sumSpans(ResultSpan::getChargedBytes, startOffset, findConsumedOffset());
+  }
+
+  /** Like {@link #sumConsumedBytes}, in micro-batches. */
+  public long countConsumedBatches(long startOffset) {
+    return spans.sumSpans(ResultSpan::getBatchCount, startOffset, findConsumedOffset());
   }
 
   /** Retains the results from {@code offset} on for {@link BackupLeases}, even if consumed. */
@@ -367,10 +373,21 @@ public final class SubscriptionTable {
     return Outcome.APPLIED;
   }
 
-  /** The lag ends at {@code checkpointOffset}, so that events without a result yet do not count. */
-  public void expireLaggingSubscriptions(long checkpointOffset) {
+  /** Returns whether a subscription is more than its max_lag below {@code checkpointOffset}. */
+  public boolean hasLaggingSubscription(long checkpointOffset) {
+    return streamActive().anyMatch(subscription -> subscription.exceedsMaxLag(checkpointOffset));
+  }
+
+  /**
+   * The lag ends at {@code checkpointOffset}, so that events without a result yet do not count. It
+   * starts no earlier than {@code restoredOffset}, since a backup's positions precede its scoring.
+   */
+  public void expireLaggingSubscriptions(long checkpointOffset, long restoredOffset) {
     streamActive()
-        .filter(subscription -> subscription.exceedsMaxLag(checkpointOffset))
+        .filter(
+            subscription ->
+                subscription.exceedsMaxLag(checkpointOffset)
+                    && checkpointOffset - restoredOffset > subscription.getMaxLag())
         .forEach(subscription -> updatePosition(subscription, subscription::markExpired));
   }
 

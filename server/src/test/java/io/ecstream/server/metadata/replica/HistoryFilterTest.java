@@ -52,6 +52,22 @@ final class HistoryFilterTest {
     assertThat(acceptedMessages).hasSize(isAccepted ? 1 : 0);
   }
 
+  /** Its sender may have received results of the discarded entries before those entries. */
+  @ParameterizedTest
+  @CsvSource({"0, 0, true", "11, 1, false", "22, 2, true"})
+  void acceptsNoPrefixFromBeforeARestore(long token, long entryCount, boolean isAccepted) {
+    startSegment(33);
+    MetadataSnapshot.Builder snapshot = replica.getState().toSnapshot().toBuilder();
+    snapshot.getLineageBuilder(snapshot.getLineageCount() - 2).setIsRestore(true);
+    MetadataReplica restored = createReplica();
+    restored.handleSnapshot(snapshot.build());
+
+    new HistoryFilter(restored, MAX_QUEUE_BYTES, this::handleMessage)
+        .handleMessage("sink-1", createHandoff(token, entryCount));
+
+    assertThat(acceptedMessages).hasSize(isAccepted ? 1 : 0);
+  }
+
   @Test
   void deliversADeferredMessageOnceItsSegmentIsApplied() {
     filter.handleMessage("source-0", createHandoff(33, 3));
@@ -96,7 +112,9 @@ final class HistoryFilterTest {
         "HANDOFF",
         "TRAINED_MODELS",
         "RESULT_SHIPMENT",
-        "FETCHED_RESULTS"
+        "FETCHED_RESULTS",
+        "SINK_PROGRESS",
+        "COPY_REPORT"
       })
   void sendsThePositionOfTheReplica(NodeMessage.KindCase kind) {
     var field = NodeMessage.getDescriptor().findFieldByNumber(kind.getNumber());

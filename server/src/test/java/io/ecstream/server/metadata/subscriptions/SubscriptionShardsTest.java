@@ -165,7 +165,7 @@ final class SubscriptionShardsTest {
     createWithResults(createRequest(2).setMaxLag(10));
     openShards(7, 0);
     commitPosition(100, 7, 0);
-    table.expireLaggingSubscriptions(11);
+    table.expireLaggingSubscriptions(11, /* restoredOffset= */ 0);
 
     assertThat(table.getChargedBytes()).isZero();
     assertFailure(commitPosition(100, 7, 0), Code.OUT_OF_RANGE, "the lag of shard 1");

@@ -48,10 +48,10 @@ final class SubscriptionTableTest {
   void expiresOnlyWhenTheCheckpointIsPastMaxLag() {
     createSubscription("depot", FILTER, 10);
     table.addResults(100, 1000, 1);
-    table.expireLaggingSubscriptions(10);
+    table.expireLaggingSubscriptions(10, /* restoredOffset= */ 0);
     assertThat(table.checkActive("depot").isOk()).isTrue();
 
-    table.expireLaggingSubscriptions(11);
+    table.expireLaggingSubscriptions(11, /* restoredOffset= */ 0);
     assertThat(table.getChargedBytes()).isZero();
     restoreSnapshot();
     table.addResults(100, 1000, 1);
