@@ -34,7 +34,7 @@ final class BackupCommand implements Callable<Integer> {
       index = "1",
       paramLabel = "OUTPUT",
       description =
-          "A new file, or an earlier backup, which is replaced once this one is complete.")
+          "A new file, or an earlier backup of this cluster, which is replaced once this one is complete.")
   private Path file;
 
   @Option(

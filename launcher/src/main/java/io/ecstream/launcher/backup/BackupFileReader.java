@@ -49,6 +49,18 @@ final class BackupFileReader implements Closeable {
     }
   }
 
+  /** Reads only the start of {@code file}, and so does not verify its checksum. */
+  static BackupManifest readManifest(Path file) throws IOException {
+    try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {
+      var _ = BackupHeader.parseHeader(input.readNBytes(HEADER_BYTES), file);
+      BackupManifest manifest = BackupManifest.parseDelimitedFrom(input);
+      if (manifest == null) {
+        throw new IOException("the backup %s is truncated: it has only a header".formatted(file));
+      }
+      return manifest;
+    }
+  }
+
   BackupManifest getManifest() {
     return manifest;
   }

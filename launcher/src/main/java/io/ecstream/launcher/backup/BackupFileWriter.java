@@ -4,6 +4,8 @@ import static io.ecstream.launcher.backup.BackupHeader.HEADER_BYTES;
 
 import com.google.protobuf.MessageLite;
 import io.ecstream.files.FileSync;
+import io.ecstream.protocol.v1.BackupManifest;
+import io.ecstream.server.restore.NodeRestorer;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -20,7 +22,7 @@ import java.util.zip.CheckedOutputStream;
 
 /**
  * Writes a backup to a temporary file, which only its owner can read, and renames that when it is
- * complete. So the target is always an earlier backup, the new one, or absent.
+ * complete. So the target is always an earlier backup of the same cluster, the new one, or absent.
  */
 final class BackupFileWriter implements Closeable {
   private static final int BUFFER_BYTES = 1 << 20;
@@ -34,6 +36,7 @@ final class BackupFileWriter implements Closeable {
   private final FileChannel channel;
   private final CheckedOutputStream body;
   private long unsyncedBytes;
+  private long historyId;
 
   BackupFileWriter(Path target) throws IOException {
     if (Files.exists(target) && !isBackup(target)) {
@@ -54,6 +57,13 @@ final class BackupFileWriter implements Closeable {
             new CRC32C());
   }
 
+  /** Writes the first message. Throws if the target is a backup of another cluster. */
+  void appendManifest(BackupManifest manifest) throws IOException {
+    historyId = NodeRestorer.readHistoryId(manifest.getState());
+    requireSameCluster();
+    appendMessage(manifest);
+  }
+
   void appendMessage(MessageLite message) throws IOException {
     message.writeDelimitedTo(body);
     unsyncedBytes += message.getSerializedSize();
@@ -70,6 +80,8 @@ final class BackupFileWriter implements Closeable {
         new BackupHeader(channel.position() - HEADER_BYTES, (int) body.getChecksum().getValue());
     Channels.newOutputStream(channel.position(0)).write(header.toBytes().array());
     channel.force(/* metaData= */ true);
+    // Another cluster's backup may have created the target meanwhile.
+    requireSameCluster();
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     FileSync.syncPath(directory);
   }
@@ -79,6 +91,27 @@ final class BackupFileWriter implements Closeable {
   public void close() throws IOException {
     channel.close();
     Files.deleteIfExists(temporaryFile);
+  }
+
+  /** A cluster that was formatted again keeps its {@code cluster_id}, but not its history id. */
+  private void requireSameCluster() throws IOException {
+    if (Files.notExists(file)) {
+      return;
+    }
+    long targetHistoryId;
+    try {
+      targetHistoryId = NodeRestorer.readHistoryId(BackupFileReader.readManifest(file).getState());
+    } catch (IOException e) {
+      throw new IOException(
+          "%s is not replaced, because it does not show which cluster it is from: %s; name a new file, or move that one away"
+              .formatted(file, e.getMessage()),
+          e);
+    }
+    if (targetHistoryId != historyId) {
+      throw new IOException(
+          "%s is not replaced, because it is a backup of another cluster, or of this one before it was created again; name a new file, or move that one away"
+              .formatted(file));
+    }
   }
 
   private static boolean isBackup(Path path) throws IOException {

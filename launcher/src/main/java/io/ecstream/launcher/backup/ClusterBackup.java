@@ -11,6 +11,7 @@ import io.ecstream.launcher.LocalCluster;
 import io.ecstream.protocol.v1.BackupManifest;
 import io.ecstream.protocol.v1.BackupResults;
 import io.ecstream.protocol.v1.BackupState;
+import io.ecstream.protocol.v1.BackupTable;
 import io.ecstream.protocol.v1.Member;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,6 +24,8 @@ import java.util.stream.Collectors;
 
 /** Writes a backup of a running cluster to one file. It includes no certificate or key. */
 public final class ClusterBackup {
+  private static final Duration WRITE_TIMEOUT = Duration.ofMinutes(2);
+
   private ClusterBackup() {}
 
   /** {@code scoringTimeout} limits the wait until the acknowledged events are scored. */
@@ -31,28 +34,42 @@ public final class ClusterBackup {
     ClusterDirectory directory = new ClusterDirectory(clusterPath);
     ClusterConfig config = LocalCluster.open(clusterPath).getConfig();
     BackupManifest configFiles = readConfigFiles(directory);
-    try (BackupFileWriter writer = new BackupFileWriter(file);
-        BackupReader reader = new BackupReader(ClientConfigs.createAdmin(config))) {
-      BackupState state = reader.readState(scoringTimeout);
-      if (!readConfigFiles(directory).equals(configFiles)) {
-        throw new IOException(
-            "the configuration in %s changed during the backup, as in a resize; repeat the backup"
-                .formatted(clusterPath));
-      }
-      requireMatchingConfig(state, config, directory.getConfigFile());
-      BackupManifest manifest =
-          configFiles.toBuilder().setState(state).setTimeMillis(System.currentTimeMillis()).build();
-      writer.appendMessage(manifest);
-      for (long tableId : state.getTableIdsList()) {
-        writer.appendMessage(reader.readTable(tableId));
-      }
-      for (Optional<BackupResults> results = reader.readResults();
-          results.isPresent();
-          results = reader.readResults()) {
-        writer.appendMessage(results.get());
+    try (BackupFileWriter writer = new BackupFileWriter(file)) {
+      BackupManifest manifest;
+      // The lease ends before the final sync, and before the close of a file whose disk hangs.
+      try (BackupReader reader = new BackupReader(ClientConfigs.createAdmin(config))) {
+        BackupState state = reader.readState(scoringTimeout);
+        FileCallTimeout timeout = new FileCallTimeout(WRITE_TIMEOUT);
+        timeout.runCall(clusterPath, () -> requireUnchangedConfig(directory, configFiles));
+        requireMatchingConfig(state, config, directory.getConfigFile());
+        manifest =
+            configFiles.toBuilder()
+                .setState(state)
+                .setTimeMillis(System.currentTimeMillis())
+                .build();
+        timeout.runCall(file, () -> writer.appendManifest(manifest));
+        for (long tableId : state.getTableIdsList()) {
+          BackupTable table = reader.readTable(tableId);
+          timeout.runCall(file, () -> writer.appendMessage(table));
+        }
+        for (Optional<BackupResults> next = reader.readResults();
+            next.isPresent();
+            next = reader.readResults()) {
+          BackupResults results = next.get();
+          timeout.runCall(file, () -> writer.appendMessage(results));
+        }
       }
       writer.commitFile();
       return manifest;
+    }
+  }
+
+  private static void requireUnchangedConfig(ClusterDirectory directory, BackupManifest configFiles)
+      throws IOException {
+    if (!readConfigFiles(directory).equals(configFiles)) {
+      throw new IOException(
+          "the configuration in %s changed during the backup, as in a resize; repeat the backup"
+              .formatted(directory.path()));
     }
   }
 

@@ -7,6 +7,7 @@ import io.ecstream.config.ConfigException;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.files.FileReplacement;
+import io.ecstream.files.FileSync;
 import io.ecstream.launcher.ClusterDirectory;
 import io.ecstream.protocol.v1.BackupManifest;
 import io.ecstream.server.restore.NodeRestorer;
@@ -67,7 +68,7 @@ public final class ClusterRestore implements Closeable {
 
   /** Restores the backup, once. Returns the nodes whose data directories it has written. */
   public List<NodeConfig> writeDirectories() throws IOException {
-    Files.createDirectories(directory.path());
+    FileSync.createDirectories(directory.path().toAbsolutePath());
     if (getManifest().hasResizeFile()) {
       FileReplacement.replaceText(directory.getResizeFile(), getManifest().getResizeFile());
     } else {

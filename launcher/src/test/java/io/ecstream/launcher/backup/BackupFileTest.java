@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.ecstream.protocol.v1.BackupManifest;
 import io.ecstream.protocol.v1.BackupResults;
+import io.ecstream.protocol.v1.BackupState;
+import io.ecstream.server.wire.MetadataSnapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,7 +33,7 @@ class BackupFileTest {
   void writeBackup() throws IOException {
     file = directory.resolve("backup");
     try (BackupFileWriter writer = new BackupFileWriter(file)) {
-      writer.appendMessage(MANIFEST);
+      writer.appendManifest(MANIFEST);
       writer.appendMessage(RESULTS);
       writer.commitFile();
     }
@@ -70,13 +74,13 @@ class BackupFileTest {
   @Test
   void keepsTheEarlierBackupUntilTheNextIsComplete() throws IOException {
     try (BackupFileWriter writer = new BackupFileWriter(file)) {
-      writer.appendMessage(MANIFEST);
+      writer.appendManifest(MANIFEST);
     }
     assertThat(file).hasBinaryContent(content);
     assertThat(directory.toFile().list()).containsExactly("backup");
 
     try (BackupFileWriter writer = new BackupFileWriter(file)) {
-      writer.appendMessage(MANIFEST);
+      writer.appendManifest(MANIFEST);
       writer.commitFile();
     }
     try (BackupFileReader reader = new BackupFileReader(file)) {
@@ -92,6 +96,58 @@ class BackupFileTest {
         .hasMessageContaining("exists and is not a backup");
     assertThatThrownBy(() -> new BackupFileWriter(directory))
         .hasMessageContaining("exists and is not a backup");
+  }
+
+  @Test
+  void replacesNoBackupOfAnotherClusterWithTheSameClusterId() throws IOException {
+    try (BackupFileWriter writer = new BackupFileWriter(file)) {
+      assertThatThrownBy(() -> writer.appendManifest(createOtherManifest()))
+          .hasMessageContaining("a backup of another cluster");
+    }
+    assertThat(file).hasBinaryContent(content);
+  }
+
+  @Test
+  void replacesNoBackupThatAnotherClusterWroteMeanwhile() throws IOException {
+    Files.delete(file);
+    try (BackupFileWriter writer = new BackupFileWriter(file)) {
+      writer.appendManifest(createOtherManifest());
+      Files.write(file, content);
+
+      assertThatThrownBy(writer::commitFile).hasMessageContaining("a backup of another cluster");
+    }
+    assertThat(file).hasBinaryContent(content);
+  }
+
+  @Test
+  void replacesNoBackupWithAnUnreadableManifest() throws IOException {
+    Files.write(file, Arrays.copyOf(content, BackupHeader.HEADER_BYTES + 2));
+
+    try (BackupFileWriter writer = new BackupFileWriter(file)) {
+      assertThatThrownBy(() -> writer.appendManifest(MANIFEST))
+          .hasMessageContaining("does not show which cluster");
+    }
+  }
+
+  @Test
+  void stopsWaitingForAHungFileCall() {
+    Semaphore disk = new Semaphore(0);
+
+    assertThatThrownBy(
+            () ->
+                new FileCallTimeout(Duration.ofMillis(1))
+                    .runCall(file, disk::acquireUninterruptibly))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("did not complete a call");
+    disk.release();
+  }
+
+  private static BackupManifest createOtherManifest() {
+    MetadataSnapshot.Builder metadata = MetadataSnapshot.newBuilder();
+    metadata.getDefinitionBuilder().setHistoryId(2);
+    return MANIFEST.toBuilder()
+        .setState(BackupState.newBuilder().setMetadata(metadata.build().toByteString()))
+        .build();
   }
 
   private void assertRefusal(byte[] bytes, String expectedCause) throws IOException {

@@ -163,7 +163,7 @@ public final class BackupRequests {
             || request.getFirstOffset() >= state.getSubscriptions().getRetainedOffset()
         ? status
         : Status.OUT_OF_RANGE.withDescription(
-            "the result at offset %d is released, because the backup was suspended or fell behind the subscribers by a quarter of backlog.max_bytes; repeat the backup, to a faster disk if it fails again"
+            "the result at offset %d is released, because the backup was suspended or fell behind the subscribers by a quarter of the backlog's limit; repeat the backup, to a faster disk if it fails again"
                 .formatted(request.getFirstOffset()));
   }
 }

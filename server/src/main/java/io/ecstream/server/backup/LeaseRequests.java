@@ -17,8 +17,8 @@ import java.util.concurrent.TimeUnit;
 
 /** Proposes the clients' updates of backup leases, and the expiry of abandoned leases. */
 final class LeaseRequests {
-  /** A lease may retain this fraction of {@code backlog.max_bytes}. */
-  private static final int BACKLOG_DIVISOR = 4;
+  /** A lease may retain this fraction of each limit of the backlog. */
+  static final int BACKLOG_DIVISOR = 4;
 
   /** A client renews its lease every second. */
   private static final long LEASE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);

@@ -1,6 +1,7 @@
 package io.ecstream.server.source;
 
 import io.ecstream.protocol.v1.Member;
+import io.ecstream.server.backup.LeaseBatchLimit;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.metadata.members.SinkPairTable;
 import io.ecstream.server.metadata.replica.MetadataReplica;
@@ -20,10 +21,12 @@ final class ResultIndexLimit {
 
   private final MetadataReplica replica;
   private final Interval updateInterval = Interval.ofMillis(50);
+  private final LeaseBatchLimit leaseLimit;
   private long maxBatchCount = Long.MAX_VALUE;
 
   ResultIndexLimit(MetadataReplica replica, MeterRegistry registry) {
     this.replica = replica;
+    leaseLimit = new LeaseBatchLimit(replica);
     Gauge.builder(
             "ecstream.result.index.usage.ratio",
             () -> (double) getBatchCount() / (double) maxBatchCount)
@@ -56,6 +59,7 @@ final class ResultIndexLimit {
             .map(capacity -> Math.max(Math.ceilDiv(capacity, 2), capacity - RESERVED_BATCH_COUNT))
             .min()
             .orElse(Long.MAX_VALUE);
+    leaseLimit.endOversizedLeases(maxBatchCount);
   }
 
   private long getBatchCount() {

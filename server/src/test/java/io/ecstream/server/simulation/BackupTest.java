@@ -7,6 +7,7 @@ import io.ecstream.protocol.v1.BackupLeaseRequest.Action;
 import io.ecstream.protocol.v1.BackupLeaseResponse;
 import io.ecstream.protocol.v1.StreamFilter;
 import io.ecstream.server.metadata.MetadataState;
+import io.ecstream.server.results.ResultStore;
 import io.ecstream.server.sink.SinkRole;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,24 @@ final class BackupTest {
       assertThat(state.getSubscriptions().findSubscription("idle").orElseThrow().getPosition())
           .isGreaterThanOrEqualTo(endOffset);
     }
+  }
+
+  @Test
+  void aLeaseEndsBeforeItsMicroBatchesFillTheResultIndex() {
+    ScriptedRun run = new ScriptedRun(1, ScriptedRun.createNodes(2), 20_000_000);
+    int capacityCount = 400;
+    SimulatedNode sink = run.cluster.getNode("sink-1");
+    sink.setMaxResultIndexBytes((long) capacityCount * ResultStore.INDEX_BYTES_PER_BATCH);
+    sink.restart();
+    openLease(run);
+    MetadataState state = run.cluster.history.getState();
+    run.waitUntil("the lease", () -> !state.getBackupLeases().listLeases().isEmpty());
+    long startBatch = run.getOrder().getNextBatch();
+
+    run.runForMillis(15_000);
+
+    assertThat(run.getOrder().getNextBatch() - startBatch).isGreaterThan(capacityCount);
+    assertThat(state.getBackupLeases().listLeases()).isEmpty();
   }
 
   private static void openLease(ScriptedRun run) {
