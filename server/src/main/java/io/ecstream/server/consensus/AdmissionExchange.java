@@ -158,6 +158,12 @@ final class AdmissionExchange {
                 !hasHistory.test(mark.getValue())
                     || applier.continuesEarlierRestore(mark.getKey(), mark.getValue()))
         .forEach(mark -> status.addMissingMarkIds(mark.getKey()));
+    long entryCount = applier.countLogEntries();
+    request.getHistoryMarksMap().entrySet().stream()
+        .filter(
+            mark ->
+                mark.getValue().getSyncedCountsOrDefault(environment.getNodeId(), 0) > entryCount)
+        .forEach(mark -> status.addRollbackMarkIds(mark.getKey()));
     sendMessage(requesterId, request.toBuilder().setStatus(status).build());
   }
 

@@ -42,7 +42,8 @@ import org.jspecify.annotations.Nullable;
  * replaces any of these reports.
  *
  * <p>A controller that the operator has {@linkplain #declareLost declared lost} counts as a blank
- * disk in the third case. Its log may still exist, so the floor then requires a fence.
+ * disk in the third case. Its log may still exist, so the floor then requires a fence. Beside it,
+ * an old copy counts as blank too, because the last commits may have been on only those two disks.
  *
  * <p>If no reporting controller has an entry, a floor would create a new cluster. That requires a
  * majority of formatted disks, because unmounted volumes and wrong paths are empty too.
@@ -335,8 +336,11 @@ final class AdmissionRule {
       return hasPartnersOfMissingWitnesses(reply)
           ? Optional.empty()
           : Optional.of(
-              "only %s has a log, which may lack commits, and %s are unreachable or have restarted; start the other controllers with their data_directory"
-                  .formatted(best.controllerId(), listMissingWitnessIds()));
+              "only %s has a %s, which may lack commits, and %s are unreachable or have restarted; start the other controllers with their data_directory"
+                  .formatted(
+                      best.controllerId(),
+                      countBlankDisks() > 1 ? "log" : "log that is not an old copy",
+                      listMissingWitnessIds()));
     }
     Set<String> reporterIds = reply.getHistoryMarksMap().keySet();
     List<String> refutingIds =
@@ -386,7 +390,13 @@ final class AdmissionRule {
   }
 
   private boolean isSoleLog(Report best) {
-    return best.getPosition().index() > 0 && countBlankDisks() > 1;
+    return best.getPosition().index() > 0
+        && (countBlankDisks() > 1 || (lostId != null && hasOldCopy(best)));
+  }
+
+  private boolean hasOldCopy(Report best) {
+    return reports.values().stream()
+        .anyMatch(other -> HistoryMarks.isRolledBack(other.reply(), best.reply()));
   }
 
   private long countBlankDisks() {

@@ -74,6 +74,9 @@ public interface Consensus {
   /** Returns the Raft term of the last log entry that the state machine includes. */
   long getAppliedTerm();
 
+  /** Returns a lower bound of the number of applied entries that are synced on this disk. */
+  long getSyncedEntryCount();
+
   /** Returns whether {@code entry} is in the log after the commit index. */
   boolean isUncommitted(ByteString entry);
 

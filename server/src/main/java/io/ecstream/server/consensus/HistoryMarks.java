@@ -63,6 +63,11 @@ final class HistoryMarks {
         .toList();
   }
 
+  /** Returns whether a mark in the log of {@code best} shows that {@code other} is an old copy. */
+  static boolean isRolledBack(StatusQuery other, StatusQuery best) {
+    return other.getStatus().getRollbackMarkIdsList().stream().anyMatch(id -> !lacksMark(best, id));
+  }
+
   private static boolean isDiscarded(String witnessId, long term, Collection<StatusQuery> replies) {
     return replies.stream().allMatch(reply -> lacksMark(reply, witnessId))
         && replies.stream().filter(reply -> hasMarkAfterTerm(reply, term)).count() > 1;

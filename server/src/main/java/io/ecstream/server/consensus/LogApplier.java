@@ -57,6 +57,19 @@ final class LogApplier {
     return appliedPosition.term();
   }
 
+  /** See {@link Consensus#getSyncedEntryCount}. */
+  long getSyncedEntryCount() {
+    return Math.max(0, entryCount - Math.max(0, appliedPosition.index() - log.getSyncedIndex()));
+  }
+
+  /** Returns the number of entries with content, committed or not. */
+  long countLogEntries() {
+    return entryCount
+        + log.readEntriesAfter(appliedPosition.index(), Long.MAX_VALUE).stream()
+            .filter(RaftEntry::hasContent)
+            .count();
+  }
+
   /** Returns the state machine to the log's snapshot. */
   void restoreSnapshot() {
     RaftSnapshot snapshot = log.getSnapshot();

@@ -127,6 +127,11 @@ public class RaftConsensus implements Consensus {
   }
 
   @Override
+  public long getSyncedEntryCount() {
+    return getApplier().getSyncedEntryCount();
+  }
+
+  @Override
   public boolean isUncommitted(ByteString entry) {
     return log.readEntriesAfter(core.getCommitIndex(), Long.MAX_VALUE).stream()
         .anyMatch(uncommitted -> uncommitted.getContent().equals(entry));

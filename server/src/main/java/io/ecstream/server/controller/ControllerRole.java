@@ -8,6 +8,7 @@ import io.ecstream.config.NodeRole;
 import io.ecstream.server.consensus.Consensus;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.metadata.replica.VersionReporter;
+import io.ecstream.server.runtime.ClusterVersion;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.runtime.Role;
@@ -70,7 +71,8 @@ public final class ControllerRole implements Role {
                     environment.getNetwork(),
                     tail,
                     deliveryRule,
-                    () -> state.toSnapshot()));
+                    () -> state.toSnapshot(),
+                    this::getSyncedCount));
 
     Gauge.builder("ecstream.controller.applied.proposals", tail::getEndCount)
         .description("Committed proposals that this controller has applied")
@@ -172,6 +174,10 @@ public final class ControllerRole implements Role {
     feeds.recordWitnessList(report.getWitnessList());
     deliveryRule.recordReport(nodeId, report);
     consensus.recordWitness(nodeId, report);
+  }
+
+  private long getSyncedCount() {
+    return state.getClusterVersion() >= ClusterVersion.V6 ? consensus.getSyncedEntryCount() : 0;
   }
 
   private HistoryPosition getAppliedPosition() {

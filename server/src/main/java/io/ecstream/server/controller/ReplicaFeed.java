@@ -12,6 +12,7 @@ import io.ecstream.server.wire.HistoryPosition;
 import io.ecstream.server.wire.MetadataEntries;
 import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.NodeMessage;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ final class ReplicaFeed {
   private final ProposalTail tail;
   private final DeliveryRule deliveryRule;
   private final Supplier<MetadataSnapshot> snapshotSupplier;
+  private final LongSupplier getSyncedCount;
   private final Interval snapshotInterval = Interval.ofNanos(SNAPSHOT_SEND_INTERVAL_NANOS);
 
   private final Interval stallInterval = Interval.ofNanos(REPLICA_FEED_STALL_CHECK_INTERVAL_NANOS);
@@ -55,7 +57,9 @@ final class ReplicaFeed {
       Network network,
       ProposalTail tail,
       DeliveryRule deliveryRule,
-      Supplier<MetadataSnapshot> snapshotSupplier) {
+      Supplier<MetadataSnapshot> snapshotSupplier,
+      LongSupplier getSyncedCount) {
+    this.getSyncedCount = getSyncedCount;
     this.nodeId = nodeId;
     this.network = network;
     this.tail = tail;
@@ -194,7 +198,10 @@ final class ReplicaFeed {
         nodeId,
         NodeMessage.newBuilder()
             .setMetadataEntries(
-                entries.toBuilder().setRepeatCount(repeatCount).setPosition(applied))
+                entries.toBuilder()
+                    .setRepeatCount(repeatCount)
+                    .setPosition(applied)
+                    .setSyncedCount(getSyncedCount.getAsLong()))
             .build());
   }
 }

@@ -24,7 +24,12 @@ class CommitAnnouncerTest {
           .map(
               id ->
                   new ReplicaFeed(
-                      id, network, new ProposalTail(0), rule, MetadataSnapshot::getDefaultInstance))
+                      id,
+                      network,
+                      new ProposalTail(0),
+                      rule,
+                      MetadataSnapshot::getDefaultInstance,
+                      () -> 0))
           .toList();
   private HistoryPosition applied = HistoryPosition.getDefaultInstance();
   private long nowNanos;

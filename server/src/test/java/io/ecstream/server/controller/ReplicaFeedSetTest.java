@@ -32,7 +32,9 @@ class ReplicaFeedSetTest {
             earlier,
             network,
             rule,
-            id -> new ReplicaFeed(id, network, tail, rule, MetadataSnapshot::getDefaultInstance));
+            id ->
+                new ReplicaFeed(
+                    id, network, tail, rule, MetadataSnapshot::getDefaultInstance, () -> 0));
     Membership membership =
         Membership.newBuilder()
             .setEpoch(2)

@@ -73,6 +73,11 @@ final class ScriptedConsensus implements Consensus {
   }
 
   @Override
+  public long getSyncedEntryCount() {
+    return 0;
+  }
+
+  @Override
   public boolean isUncommitted(ByteString entry) {
     return isCommitStalled && submittedEntries.contains(entry);
   }

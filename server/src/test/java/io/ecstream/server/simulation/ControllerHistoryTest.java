@@ -2,7 +2,11 @@ package io.ecstream.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.ecstream.config.NodeRole;
+import io.ecstream.testing.ExpectedFailure;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -137,6 +141,29 @@ final class ControllerHistoryTest {
     verifyProgress();
   }
 
+  /** The marks are older than the end of the lagging log, but newer than the old copy. */
+  @Test
+  void admitsNoSlightlyShortLogBesideAnOldCopyAfterADeclaration() {
+    declareLostBesideACopy(3000);
+  }
+
+  @Test
+  @ExpectedFailure("no history mark is newer than a copy from the last second")
+  void admitsNoSlightlyShortLogBesideARecentCopyAfterADeclaration() {
+    declareLostBesideACopy(0);
+  }
+
+  @Test
+  void resumesBesideALaggingControllerAfterADeclaration() {
+    controllers.getLast().crash();
+    run.runForMillis(3000);
+    List<SimulatedNode> survivors = restartAllBut(controllers.getFirst());
+
+    survivors.forEach(survivor -> survivor.declareLost(controllers.getFirst()));
+
+    waitForNewResult();
+  }
+
   @Test
   void currentControllersAreHealthyBeforeTheWitnessesStart() {
     witnesses.forEach(SimulatedNode::crash);
@@ -166,6 +193,47 @@ final class ControllerHistoryTest {
                 .toList()));
 
     run.waitUntil("a healthy controller", () -> isHealthy(controller));
+  }
+
+  /** The last controller stops {@code copyAgeMillis} after the copy, and lacks a commit. */
+  private void declareLostBesideACopy(long copyAgeMillis) {
+    SimulatedNode lostController = controllers.getFirst();
+    SimulatedNode replacedController = controllers.get(1);
+    // The witnesses write their marks at the same times, and the next ones follow after 1 s.
+    ByteString marks = readHistoryFiles();
+    run.waitUntil("the next history mark", () -> !readHistoryFiles().equals(marks));
+    run.runForMillis(300);
+    SimulatedDisk oldDisk = replacedController.getDisk().copySyncedContent();
+    run.runForMillis(copyAgeMillis);
+    controllers.getLast().crash();
+    long shortEndOffset = run.getOrder().getNextOffset();
+    run.waitUntil("a further commit", () -> run.getOrder().getNextOffset() > shortEndOffset);
+    replacedController.crash();
+    replacedController.replaceDisk(oldDisk);
+    List<SimulatedNode> survivors = restartAllBut(lostController);
+
+    survivors.forEach(survivor -> survivor.declareLost(lostController));
+
+    run.runForMillis(3000);
+    assertThat(survivors).noneMatch(ControllerHistoryTest::isHealthy);
+    lostController.start();
+    verifyProgress();
+  }
+
+  private ByteString readHistoryFiles() {
+    SimulatedDisk disk = witnesses.getFirst().getDisk();
+    try {
+      ByteString content = ByteString.EMPTY;
+      for (String fileName : disk.listFiles()) {
+        if (fileName.startsWith("history-")) {
+          content =
+              content.concat(disk.read(fileName, 0, Math.toIntExact(disk.getFileBytes(fileName))));
+        }
+      }
+      return content;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void mountCurrentDisk(SimulatedNode controller) {

@@ -12,6 +12,8 @@ import io.ecstream.server.wire.LineageSegment;
 import io.ecstream.server.wire.MetadataSnapshot;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Remembers across restarts which history this node's data belongs to, so that controllers that
@@ -24,6 +26,7 @@ final class HistoryGuard {
   private final List<StoredRecord> storedMarks;
   private final Interval writeInterval = Interval.ofMillis(1000);
   private final Interval segmentWriteInterval = Interval.ofMillis(50);
+  private final Map<String, Long> syncedCountsByController = new TreeMap<>();
   private MetadataSnapshot mark = MetadataSnapshot.getDefaultInstance();
   private boolean isWriting;
 
@@ -35,6 +38,17 @@ final class HistoryGuard {
       if (stored.getAppliedCount() > mark.getAppliedCount()) {
         mark = stored;
       }
+    }
+    syncedCountsByController.putAll(mark.getSyncedCountsMap());
+  }
+
+  /**
+   * Records for the next mark that {@code controllerId} has synced {@code entryCount} entries of
+   * this node's history. A later start with fewer is from an old copy of its disk.
+   */
+  void recordSyncedCount(String controllerId, long entryCount) {
+    if (entryCount > 0) {
+      syncedCountsByController.merge(controllerId, entryCount, Math::max);
     }
   }
 
@@ -48,7 +62,8 @@ final class HistoryGuard {
             .setTerm(getMarkedSegment().getTerm())
             .setEntryCount(mark.getAppliedCount())
             .setHistoryHash(mark.getHistoryHash())
-            .setSegmentToken(getMarkedSegment().getToken());
+            .setSegmentToken(getMarkedSegment().getToken())
+            .putAllSyncedCounts(mark.getSyncedCountsMap());
     mark.getSessionsMap()
         .values()
         .forEach(session -> position.setRestoredIncarnation(session.getIncarnation()));
@@ -122,7 +137,8 @@ final class HistoryGuard {
         || !interval.tryRestart(nowNanos)) {
       return;
     }
-    MetadataSnapshot nextMark = state.createHistoryMark();
+    MetadataSnapshot nextMark =
+        state.createHistoryMark().toBuilder().putAllSyncedCounts(syncedCountsByController).build();
     isWriting = true;
     log.append(
         nextMark.toByteString(),

@@ -228,6 +228,9 @@ public final class MetadataReplica {
         && earlyEntries.element().getAppliedCount() <= state.getAppliedCount()) {
       applyEntries(earlyEntries.remove());
     }
+    // Entries that this node has not received may still be discarded.
+    historyGuard.recordSyncedCount(
+        controllerId, Math.min(entries.getSyncedCount(), state.getAppliedCount()));
     if (earlyEntries.size() > MAX_EARLY_MESSAGES) {
       earlyEntries.clear();
     }
