@@ -67,9 +67,12 @@ admin:
     limits: {memory: 1Gi}
 
 backup:
-  # An existing claim that every zone can mount, such as a network file system. Empty: no backups.
+  # An existing claim that every zone can mount, such as a network file system. User 10001 must be
+  # able to write to its root. Empty: no backups.
   claimName: ""
   schedule: "0 * * * *"
+  # A backup that has not finished by then fails.
+  timeoutSeconds: 7200
   # A format of date(1), in UTC. A backup replaces the one of the same name, so this keeps a week.
   fileName: "%a-%H.backup"
   # With mode=restore: the name of the backup to restore.
@@ -84,6 +87,9 @@ connectors: {}
 
 # An entry of connectors can override each of these.
 connectorDefaults:
+  # Required with connectors. Kubernetes restarts them as soon as it changes, so change it only after
+  # the nodes' upgrade is finalized.
+  image: ""
   replicas: 3
   resources:
     requests: {cpu: 4, memory: 8Gi}

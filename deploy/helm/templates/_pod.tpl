@@ -63,10 +63,10 @@ volumes:
   {{- end }}
 {{- end }}
 
-{{/* Takes the keys of ecstream.pod. The fields of the pod's container, except its command. */}}
+{{/* Keys: those of ecstream.pod, and the optional image. The fields of the pod's container, except its command. */}}
 {{- define "ecstream.container" -}}
 name: ecstream
-image: {{ required "set image to the image that deploy/Containerfile builds" .root.Values.image | quote }}
+image: {{ .image | default .root.Values.image | required "set image to the image that deploy/Containerfile builds" | quote }}
 resources: {{ toJson .values.resources }}
 securityContext:
   allowPrivilegeEscalation: false

@@ -27,9 +27,12 @@ metadata:
   labels: {{- include "ecstream.labels" $pod | nindent 4 }}
 spec:
   schedule: {{ quote .Values.backup.schedule }}
-  concurrencyPolicy: Forbid
+  # With Forbid, one pod that never starts or never terminates would skip every later run.
+  concurrencyPolicy: Allow
   jobTemplate:
     spec:
+      # A pending pod does not count toward backoffLimit.
+      activeDeadlineSeconds: {{ .Values.backup.timeoutSeconds | int }}
       backoffLimit: 2
       template:
         spec:

@@ -3,6 +3,7 @@
 {{- $values := mergeOverwrite (deepCopy $.Values.connectorDefaults) $connector }}
 {{- $component := printf "kafka-%s" $name }}
 {{- $pod := dict "root" $ "component" $component "values" $values "identities" (list "client") "kafkaSecret" $values.kafkaSecret }}
+{{- $_ := set $pod "image" (required "set connectorDefaults.image to the image of the nodes' last finalized release" $values.image) }}
 {{- $args := required (printf "connectors.%s needs args" $name) $values.args | toStrings }}
 {{- $args = concat (list "kafka") $args (list "--config" "/etc/ecstream" "--http-address" "0.0.0.0:7402") }}
 {{- if $values.kafkaSecret }}
@@ -16,9 +17,14 @@ metadata:
   labels: {{- include "ecstream.labels" $pod | nindent 4 }}
 spec:
   replicas: {{ $values.replicas }}
+  {{- if eq (first $values.args) "join" }}
+  # Two releases of the join must not share its state.
+  strategy: {type: Recreate}
+  {{- else }}
   # At most 8 processes share the work, so an update adds none.
   strategy:
     rollingUpdate: {maxSurge: 0, maxUnavailable: 1}
+  {{- end }}
   selector:
     matchLabels: {{- include "ecstream.labels" $pod | nindent 6 }}
   template:
