@@ -28,13 +28,10 @@ final class HashedOptimizer {
   /** For weights in units of the label scale. The rate of SGD has no unit. */
   private final double learningRate;
 
-  private final SparseGradient gradient = new SparseGradient();
+  private final SparseGradient gradient = SparseGradient.getForCurrentThread();
 
   /** So many indexes of the gradient belong to columns, and the later ones only to crosses. */
   private int columnIndexCount;
-
-  /** By the position in the gradient. */
-  private long[] entries = {};
 
   HashedOptimizer(HashLayout layout, OptimizerSettings settings) {
     this.layout = layout;
@@ -129,7 +126,7 @@ final class HashedOptimizer {
   /** Separate loops let the processor overlap many cache misses, and then many divisions. */
   private void applyGradient(TableEditor editor, double typicalResidual) {
     int count = gradient.getCount();
-    entries = entries.length < count ? new long[2 * count] : entries;
+    long[] entries = gradient.getEntryBuffer();
     for (int position = 0; position < count; position++) {
       entries[position] = editor.getEntry(gradient.getIndex(position));
     }

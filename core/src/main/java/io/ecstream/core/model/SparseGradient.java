@@ -9,6 +9,10 @@ import java.util.Arrays;
 final class SparseGradient {
   private static final int HASH_FACTOR = 0x9E37_79B9;
 
+  /** Shared by all learners, because a node keeps those of many jobs and challengers. */
+  private static final ThreadLocal<SparseGradient> INSTANCES =
+      ThreadLocal.withInitial(SparseGradient::new);
+
   /** An open-addressing map from a table index to its position plus 1. At most half is used. */
   private int[] slots = {};
 
@@ -18,8 +22,15 @@ final class SparseGradient {
   private int[] indexes = {};
   private int[] rowCounts = {};
   private double[] sums = {};
+  private long[] entries = {};
 
   private int count;
+
+  private SparseGradient() {}
+
+  static SparseGradient getForCurrentThread() {
+    return INSTANCES.get();
+  }
 
   /** Removes all indexes, and prepares for up to {@code maxCount} different ones. */
   void reset(int maxCount) {
@@ -54,6 +65,14 @@ final class SparseGradient {
         sums[position] += residuals[row];
       }
     }
+  }
+
+  /** Returns scratch space for one table entry at each position. */
+  long[] getEntryBuffer() {
+    if (entries.length < count) {
+      entries = new long[Math.min(2 * count, indexes.length)];
+    }
+    return entries;
   }
 
   int getCount() {

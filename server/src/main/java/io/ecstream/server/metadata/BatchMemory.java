@@ -1,11 +1,16 @@
 package io.ecstream.server.metadata;
 
 import io.ecstream.core.model.Learner;
+import io.ecstream.core.model.TableReference;
+import io.ecstream.server.metadata.models.TableRegistry;
 import io.ecstream.server.metadata.order.BatchOrder;
 import io.ecstream.server.wire.OrderedBatch;
 
 /** What a micro-batch in flight counts against a sink's window and a holder's dispatch. */
 public record BatchMemory(JobCatalog jobs, int dataPieceCount) {
+  /** The table of an import or rollback, and the two arrays of the versions that follow it. */
+  private static final int RESTORED_TABLE_ARRAY_COUNT = 3;
+
   /**
    * Returns the largest of payload, unpacked results and unpacked features, which bounds the
    * manifest and the data pieces. The features count in whole stripes of k rows, because each
@@ -38,6 +43,16 @@ public record BatchMemory(JobCatalog jobs, int dataPieceCount) {
                   * entry.getLabelledCount()
                   / entry.getEventCount();
     }
-    return rowBytes + learner.boundHashedUpdateBytes(entry.getLabelledCount());
+    return rowBytes
+        + learner.boundHashedUpdateBytes(entry.getLabelledCount())
+        + boundRestoredTableBytes(entry);
+  }
+
+  private static long boundRestoredTableBytes(OrderedBatch entry) {
+    TableReference table =
+        entry.getRestoredModel().isEmpty()
+            ? null
+            : TableRegistry.findReference(entry.getRestoredModel());
+    return table == null ? 0 : (long) RESTORED_TABLE_ARRAY_COUNT * Long.BYTES * table.size();
   }
 }
