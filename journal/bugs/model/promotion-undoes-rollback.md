@@ -5,3 +5,11 @@
 - **Cause:** The promotion's only precondition was the job epoch, which a rollback or import does not change. The sink knew only the changes that it had scored.
 - **Fix:** The command names the micro-batch at which the challenger began. The log refuses it if a later change has replaced the model.
 - **Test:** `ChallengerTest.refusesAPromotionThatARollbackHasOvertaken`.
+
+## A sink that had missed the rollback
+
+- **Found by:** the same tester.
+- **Symptom:** A sink was paused during a rollback and two further changes of a wide model. Its challenger kept the discarded labels, led the comparison and was promoted.
+- **Cause:** It looked for missed changes in the model history, which evicts them.
+- **Fix:** It reads the position that the log keeps for the refusal above.
+- **Test:** `ChallengerTest.restartsAtAMissedRollbackThatTheHistoryHasEvicted`.

@@ -4,7 +4,6 @@ import static io.ecstream.server.metadata.models.ModelChanges.replacesModel;
 
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
-import io.ecstream.protocol.v1.ModelSummary.Reason;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.runtime.Environment;
@@ -85,7 +84,10 @@ public final class ChallengerTrainer implements BatchListener {
       worker.addResults(results);
     }
     if (labelledRows != null && entry.getBatch() >= minFirstBatch) {
-      if (progress == null && scoringModel != null && scoringModel.getHashedWeights().hasTable()) {
+      if (progress == null
+          && !worker.hasPendingRows()
+          && scoringModel != null
+          && scoringModel.getHashedWeights().hasTable()) {
         startComparison(entry, learner, scoringModel);
       }
       if (progress != null && worker.tryAddRows(labelledRows)) {
@@ -167,16 +169,9 @@ public final class ChallengerTrainer implements BatchListener {
     worker.startComparison(learner.getJob(), servedModel);
   }
 
-  /** A sink that skips to a checkpoint finds the changes before it only in the model history. */
+  /** A sink that skips to a checkpoint does not see the changes before it. */
   private void followSkippedChanges() {
-    minFirstBatch =
-        Stream.concat(
-                replica.getState().getModelHistory().listModels().stream(),
-                checkpoint.getChangeModelsList().stream())
-            .filter(saved -> saved.getReason() == Reason.REASON_AFTER_CHANGE)
-            .filter(saved -> replacesModel(saved.getChangeKind()))
-            .mapToLong(saved -> saved.getState().getNextBatch())
-            .reduce(minFirstBatch, Math::max);
+    minFirstBatch = Math.max(minFirstBatch, replica.getState().getChanges().getModelStartBatch());
     endOutdatedComparison(checkpoint.getJobEpoch());
   }
 

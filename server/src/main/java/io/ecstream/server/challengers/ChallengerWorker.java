@@ -31,6 +31,8 @@ final class ChallengerWorker {
   private List<Runnable> queuedSteps = new ArrayList<>();
   private long queuedBytes;
   private boolean isRunning;
+  private boolean hasQueuedRows;
+  private boolean hasRunningRows;
   private int startCount;
   private ChallengerReport figures = ChallengerReport.getDefaultInstance();
 
@@ -47,6 +49,14 @@ final class ChallengerWorker {
     return figures;
   }
 
+  boolean hasPendingRows() {
+    return hasQueuedRows || hasRunningRows;
+  }
+
+  /**
+   * Call only without pending rows. Until this step has run, it retains the served table's version,
+   * and through that every later one.
+   */
   void startComparison(Job job, Model servedModel) {
     long nowNanos = environment.getNanoTime();
     startCount++;
@@ -61,6 +71,7 @@ final class ChallengerWorker {
   /** Returns false, and does nothing, if the queue is full. Requires a comparison. */
   boolean tryAddRows(PackedRows rows) {
     long nowNanos = environment.getNanoTime();
+    hasQueuedRows = true;
     return tryAddStep(
         rows.getSerializedSize(),
         () -> getComparison().trainOnRows(rows, delayMeter.findDelayNanos(), nowNanos));
@@ -90,11 +101,13 @@ final class ChallengerWorker {
     queuedSteps = new ArrayList<>();
     queuedBytes = 0;
     isRunning = true;
-    // Unlike a worker's task, this one gets a thread of its own, so no decoding waits behind it.
-    environment.runBlocking(
+    hasRunningRows = hasQueuedRows;
+    hasQueuedRows = false;
+    environment.computeChallengers(
         () -> runSteps(steps),
         result -> {
           isRunning = false;
+          hasRunningRows = false;
           figures = startCount == expectedStartCount ? result : figures;
         });
   }

@@ -268,7 +268,7 @@ public final class MetadataState {
     return members;
   }
 
-  ModelChanges getChanges() {
+  public ModelChanges getChanges() {
     return changes;
   }
 

@@ -62,6 +62,14 @@ public interface Environment {
   }
 
   /**
+   * Like {@link #compute}, for the challengers, whose long tasks must delay no other. They always
+   * use the same thread, because each thread that trains keeps large buffers.
+   */
+  default <T> void computeChallengers(Supplier<T> task, Consumer<T> completion) {
+    runBlocking(task, completion);
+  }
+
+  /**
    * Like {@link #compute}, on a thread of its own, for a task that blocks on the disk or is long.
    */
   <T> void runBlocking(Supplier<T> task, Consumer<T> completion);

@@ -9,10 +9,15 @@ import java.util.concurrent.ThreadFactory;
  *
  * @param compute runs CPU-bound tasks
  * @param updates runs the serial update chain
+ * @param challengers trains the challengers
  * @param blocking runs tasks that block on the disk
  */
 public record NodeExecutors(
-    RoleExecutor role, Executor compute, Executor updates, Executor blocking) {
+    RoleExecutor role,
+    Executor compute,
+    Executor updates,
+    Executor challengers,
+    Executor blocking) {
   /** A source keeps three busy with encoding and sending 6 million events/s of 40 features. */
   private static final int MAX_WORKER_COUNT = 8;
 
@@ -25,13 +30,14 @@ public record NodeExecutors(
             Math.min(MAX_WORKER_COUNT, Runtime.getRuntime().availableProcessors()),
             createThreadFactory("worker", failureHandler)),
         new WorkerPool(1, createThreadFactory("trainer", failureHandler)),
+        new WorkerPool(1, createThreadFactory("challenger", failureHandler)),
         createBlockingExecutor(failureHandler));
   }
 
   /** Returns executors that use the thread of {@code role}, except for blocking tasks. */
   public static NodeExecutors createSingleThreaded(
       RoleExecutor role, UncaughtExceptionHandler failureHandler) {
-    return new NodeExecutors(role, role, role, createBlockingExecutor(failureHandler));
+    return new NodeExecutors(role, role, role, role, createBlockingExecutor(failureHandler));
   }
 
   private static Executor createBlockingExecutor(UncaughtExceptionHandler failureHandler) {

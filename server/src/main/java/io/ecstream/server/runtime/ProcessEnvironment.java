@@ -74,6 +74,11 @@ public final class ProcessEnvironment implements Environment {
   }
 
   @Override
+  public <T> void computeChallengers(Supplier<T> task, Consumer<T> completion) {
+    runThenComplete(executors.challengers(), task, completion);
+  }
+
+  @Override
   public <T> void runBlocking(Supplier<T> task, Consumer<T> completion) {
     runThenComplete(executors.blocking(), task, completion);
   }

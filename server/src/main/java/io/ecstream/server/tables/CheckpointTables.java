@@ -14,7 +14,6 @@ import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.SavedModel;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -118,9 +117,9 @@ public final class CheckpointTables {
    */
   private Stream<ByteString> streamKeptChangeModels(MetadataState state, Checkpoint latest) {
     List<SavedModel> models =
-        new ArrayList<>(ModelHistory.listUnsavedModels(latest, state.getOrder().getCheckpoint()));
-    ModelHistory.evictTables(models, TableRules.getMaxHistoryTableBytes(state));
-    return models.stream()
+        ModelHistory.listUnsavedModels(latest, state.getOrder().getCheckpoint());
+    return ModelHistory.listFittingModels(models, TableRules.getMaxHistoryTableBytes(state))
+        .stream()
         .map(saved -> saved.getState().getModel())
         .filter(
             model -> {

@@ -223,7 +223,7 @@ class ApiMemoryTest {
         };
     return new ProcessEnvironment(
         "source-0",
-        new NodeExecutors(roleExecutor, Runnable::run, Runnable::run, Runnable::run),
+        new NodeExecutors(roleExecutor, Runnable::run, Runnable::run, Runnable::run, Runnable::run),
         new SimulatedNetwork(new Scheduler(), new SplittableRandom(1)).getEndpoint("source-0"),
         new SimpleMeterRegistry());
   }

@@ -183,7 +183,8 @@ class ScanSchedulerTest {
         };
     return new ProcessEnvironment(
         "sink-0",
-        new NodeExecutors(roleExecutor, workerTasks::add, Runnable::run, Runnable::run),
+        new NodeExecutors(
+            roleExecutor, workerTasks::add, Runnable::run, Runnable::run, Runnable::run),
         new SimulatedNetwork(new Scheduler(), new SplittableRandom(1)).getEndpoint("sink-0"),
         new SimpleMeterRegistry());
   }

@@ -12,9 +12,11 @@ import io.ecstream.server.wire.NodeMessage;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -77,6 +79,19 @@ class ProcessEnvironmentTest {
             });
     waitUntil("all tasks complete", () -> results.size() == 1010);
     assertThat(roleThreads).hasSize(1);
+  }
+
+  @Test
+  void trainsTheChallengersOnOneThread() {
+    Queue<Thread> taskThreads = new ConcurrentLinkedQueue<>();
+    for (int index = 0; index < 100; index++) {
+      environment.runBlocking(() -> 0, _ -> {});
+      environment.computeChallengers(Thread::currentThread, taskThreads::add);
+    }
+    waitUntil("all tasks complete", () -> taskThreads.size() == 100);
+    assertThat(Set.copyOf(taskThreads))
+        .singleElement()
+        .matches(thread -> !thread.getName().startsWith("disk"));
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.ecstream.core.model.OptimizerSettings;
 import io.ecstream.core.plan.Plan;
 import io.ecstream.protocol.v1.ChangeKind;
 import io.ecstream.protocol.v1.ChangeResponse;
+import io.ecstream.protocol.v1.FreezeModelRequest;
 import io.ecstream.protocol.v1.PromoteModelRequest;
 import io.ecstream.protocol.v1.RollBackModelRequest;
 import io.ecstream.server.admin.ChangeRequests;
@@ -159,6 +160,43 @@ final class ChallengerTest {
 
     assertThat(run.getOrder().getJobEpoch()).isZero();
     assertThat(promoteModel("sink-0", "fast", 1)).isEqualTo(Status.Code.INVALID_ARGUMENT);
+  }
+
+  @Test
+  void restartsAtAMissedRollbackThatTheHistoryHasEvicted() {
+    startRun(ScriptedRun.createScenario(ScriptedRun.createNodes(2)), Plan.AUTO);
+    run.finishInput();
+    Fault pause = new NodeFaults(run.cluster).pauseNode(run.cluster.getNode("sink-1"));
+    run.runForMillis(500);
+    RollBackModelRequest rollback = RollBackModelRequest.newBuilder().setChangeToken(1).build();
+    var _ = callSink("sink-0", (changes, call) -> changes.rollBackModel(rollback, call));
+    // The history keeps 2,048 versions around changes.
+    for (int token = 2; token < 1100; token++) {
+      FreezeModelRequest request = FreezeModelRequest.newBuilder().setChangeToken(token).build();
+      var _ = callSink("sink-0", (changes, call) -> changes.freezeModel(request, call));
+    }
+    run.runForMillis(500);
+    pause.repair().run();
+    run.runForMillis(2 * REPORT_TIMEOUT_MILLIS);
+
+    assertThat(findReport("sink-1")).isEmpty();
+  }
+
+  /** A waiting start would retain the served table's version, and so every later one. */
+  @Test
+  void restartsOnlyWhenItsThreadHasFinishedTheEarlierRows() {
+    startRun(ScriptedRun.createScenario(ScriptedRun.createNodes(2)), Plan.AUTO);
+    run.cluster
+        .getNodes(NodeRole.SINK)
+        .forEach(
+            node -> node.findInstance().orElseThrow().process().setDiskDelayNanos(1_000_000_000));
+    run.runForMillis(100);
+    RollBackModelRequest request = RollBackModelRequest.newBuilder().setChangeToken(1).build();
+    var _ = callSink("sink-0", (changes, call) -> changes.rollBackModel(request, call));
+
+    run.runForMillis(500);
+    assertThat(findReport("sink-0")).isEmpty();
+    run.waitUntil("the restart", () -> findReport("sink-0").isPresent());
   }
 
   @Test

@@ -72,6 +72,11 @@ public final class ModelChanges {
         .map(receipt -> new Outcome.Answered(receipt.getResponse()));
   }
 
+  /** Returns the entry after the latest change that replaced the model. */
+  public long getModelStartBatch() {
+    return modelStartBatch;
+  }
+
   public static boolean replacesModel(ChangeKind kind) {
     return kind != ChangeKind.CHANGE_KIND_FREEZE && kind != ChangeKind.CHANGE_KIND_UNFREEZE;
   }

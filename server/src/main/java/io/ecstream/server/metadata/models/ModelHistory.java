@@ -154,8 +154,14 @@ public final class ModelHistory {
     }
   }
 
-  /** Removes the first of {@code models} until their tables take at most {@code maxTableBytes}. */
-  public static void evictTables(List<SavedModel> models, long maxTableBytes) {
+  /** Returns the last of {@code models} whose tables take at most {@code maxTableBytes}. */
+  public static List<SavedModel> listFittingModels(List<SavedModel> models, long maxTableBytes) {
+    List<SavedModel> fitting = new ArrayList<>(models);
+    evictTables(fitting, maxTableBytes);
+    return fitting;
+  }
+
+  private static void evictTables(List<SavedModel> models, long maxTableBytes) {
     long minChargeBytes = Math.min(MIN_TABLE_CHARGE_BYTES, maxTableBytes / MIN_TABLE_FILE_COUNT);
     while (sumTableCharges(models, minChargeBytes) > maxTableBytes) {
       models.removeFirst();

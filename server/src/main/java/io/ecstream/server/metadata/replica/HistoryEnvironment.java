@@ -87,6 +87,11 @@ public final class HistoryEnvironment implements Environment {
   }
 
   @Override
+  public <T> void computeChallengers(Supplier<T> task, Consumer<T> completion) {
+    environment.computeChallengers(task, completion);
+  }
+
+  @Override
   public <T> void runBlocking(Supplier<T> task, Consumer<T> completion) {
     environment.runBlocking(task, completion);
   }
