@@ -26,6 +26,8 @@ class RestoredCluster(NamedTuple):
     legacy_producer: Producer
     # Was opened before the backup, and has committed 50 discarded events.
     continued_producer: Producer
+    # Was opened before the backup, and has committed 1 discarded event.
+    idle_producer: Producer
 
 
 def send_events(cluster: LocalCluster, event_count: int, producer_id: str = "producer") -> None:
@@ -43,12 +45,14 @@ def restored(tmp_path_factory: pytest.TempPathFactory) -> Iterator[RestoredClust
         subscriber.commit(50)
         backup_token = subscriber.history_token
         continued_producer = clients.enter_context(Producer(cluster.read_config(), "continued"))
+        idle_producer = clients.enter_context(Producer(cluster.read_config(), "idle"))
         run_command("cluster", "stop", cluster.directory)
         shutil.copytree(cluster.directory, directory / "backup")
         run_command("cluster", "start", cluster.directory)
         continued_producer.send(generate_frame(50, seed=50))
         # A restart does not stop the subscriber.
         assert subscriber.poll(TIMEOUT_SECONDS, min_count=50).next_offset == 150
+        idle_producer.send(generate_frame(1, seed=1))
         legacy_producer = clients.enter_context(Producer(cluster.read_config(), "reused"))
         # Clients of earlier releases send no owner_token.
         legacy_producer._session.owner_token = 0
@@ -70,6 +74,7 @@ def restored(tmp_path_factory: pytest.TempPathFactory) -> Iterator[RestoredClust
             invalid_producer,
             legacy_producer,
             continued_producer,
+            idle_producer,
         )
 
 
@@ -120,6 +125,11 @@ def test_an_invalid_request_does_not_adopt_the_sequence_of_a_reused_epoch(
     with pytest.raises(UnknownOutcomeError, match="is invalid"):
         restored.invalid_producer.send(Events("s", [0], [[math.inf] * len(FEATURE_NAMES)]))
     assert restored.invalid_producer.committed_sequence == 0
+
+
+def test_an_idle_producer_with_discarded_events_fails_at_close(restored: RestoredCluster) -> None:
+    with pytest.raises(UnknownOutcomeError, match="records only 0 of them"):
+        restored.idle_producer.close()
 
 
 def test_a_producer_above_the_restored_sequence_fails(restored: RestoredCluster) -> None:

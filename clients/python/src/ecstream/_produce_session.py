@@ -22,6 +22,8 @@ from ecstream.v1.ecstream_pb2 import (
 _LOGGER = logging.getLogger("ecstream")
 _WARNING_INTERVAL_SECONDS = 5
 _IDLE_POLL_INTERVAL_SECONDS = 0.1
+# The largest uint64. With this expected_epoch, OpenProducer only reports the state.
+_UNREACHABLE_EPOCH = 2**64 - 1
 
 
 class ProduceSession:
@@ -96,6 +98,34 @@ class ProduceSession:
             )
         self.cursor = cursor
         self._is_sending = False
+
+    def verify_sequence(self) -> None:
+        """Raises unless the cluster confirms that no restore has discarded acknowledged events."""
+        with self._lock:
+            if self._is_sending or self.committed_sequence == 0:
+                return
+            self._is_sending = True
+        try:
+            response = self._open_epoch(self.owner_token, _UNREACHABLE_EPOCH)
+        except ClientError as error:
+            problem = (
+                "the cluster has not confirmed that no restore from a backup has discarded them "
+                f"({error})"
+            )
+        else:
+            has_owner = response.HasField("owner_sequence")
+            sequence = response.owner_sequence if has_owner else response.committed_sequence
+            if sequence >= self.committed_sequence:
+                return
+            problem = (
+                f"the cluster records only {sequence} of them for this instance, so it was "
+                "restored from a backup, or the producer id was deleted or opened more than 16 "
+                "times since"
+            )
+        raise UnknownOutcomeError(
+            f"{self.committed_sequence} events of producer {self._producer_id!r} were "
+            f"acknowledged, but {problem}; open the producer again to learn its committed sequence"
+        )
 
     def start_idle_polling(self) -> None:
         """Starts the thread that follows the changes of the sources between two sends."""

@@ -59,6 +59,19 @@ class SubscribeSession:
         parts, self._parts = self._parts, []
         return parts
 
+    def check_fencing(self) -> None:
+        """Raises once a call has ended with the fence, even if its responses are still queued."""
+        for endpoint, reader in list(self._readers.items()):
+            if reader.has_ended and reader.call.code() == grpc.StatusCode.ALREADY_EXISTS:
+                self.on_stopped(endpoint.address, Status(reader.call.code(), reader.call.details()))
+                break
+        if isinstance(self._failure, SubscriberFencedError):
+            raise self._failure
+
+    def is_backed_up(self) -> bool:
+        """Returns whether the end of a call may be waiting behind responses that are not read."""
+        return any(reader.is_blocked() for reader in self._readers.values())
+
     def close(self) -> None:
         for endpoint in list(self._readers):
             self.cancel_call(endpoint)

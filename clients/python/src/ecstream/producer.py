@@ -138,16 +138,28 @@ class Producer:
         return self.committed_sequence
 
     def close(self) -> None:
-        self._is_closed = True
+        """Asks the cluster whether it still has the acknowledged events, and disconnects.
+
+        Raises:
+            UnknownOutcomeError: a restore from a backup has discarded some, the producer id was
+                deleted, or the cluster does not answer.
+        """
+        was_closed, self._is_closed = self._is_closed, True
         if is_forked():
             return
-        self._session.close()
-        self._nodes.close()
+        try:
+            if not was_closed:
+                self._session.verify_sequence()
+        finally:
+            self._session.close()
+            self._nodes.close()
 
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *exception_info: object) -> None:
+    def __exit__(self, exception_type: object, *exception_info: object) -> None:
+        # A failure of the verification would replace the block's exception.
+        self._is_closed |= exception_type is not None
         self.close()
 
     def _create_requests(

@@ -5,8 +5,10 @@ import time
 import weakref
 from collections import deque
 from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from typing import Self
+
+import grpc
 
 from ecstream._forks import check_process, is_forked
 from ecstream._history_tokens import format_token, parse_token
@@ -21,6 +23,8 @@ from ecstream.v1 import ecstream_pb2 as messages
 
 # A thread that waits for a commit does not poll, so a paused sink must not delay it long.
 _COMMIT_HEDGE_DELAY_SECONDS = 0.02
+# Both the least interval between two checks of the reader token, and the timeout of one.
+_TOKEN_CHECK_SECONDS = 0.2
 
 
 class Subscriber:
@@ -44,8 +48,8 @@ class Subscriber:
         OffsetReleasedError: `first_offset` is no longer retained, or the subscription has expired.
         ClientError: a restore from a backup has discarded results that `history_token` names.
             `poll` and `commit` raise this too. Without a token or `seek`, it is raised if only the
-            token could show that no restore has replaced the results between the subscription's
-            position and `first_offset`.
+            token could show that no restore has replaced the results below a `first_offset` that is
+            past the subscription's last commit.
     """
 
     def __init__(
@@ -81,6 +85,9 @@ class Subscriber:
         self._skips: deque[tuple[list[ResultPart], EventsSkippedError]] = deque()
         self._result_count = 0
         self._is_closed = False
+        # The rejection of a commit after which the received results belong to another reader.
+        self._rejection: ClientError | None = None
+        self._next_token_check_time = 0.0
         try:
             self._await_acceptance(config.timeout_seconds)
         except BaseException:
@@ -117,6 +124,7 @@ class Subscriber:
                 fewer than `min_count` results, and the next one continues after the events.
         """
         self._check_open()
+        self._check_reader_token()
         deadline = time.monotonic() + timeout_seconds
         if min_count <= 0 and not self._skips:
             self._receive_batches(0)
@@ -125,6 +133,7 @@ class Subscriber:
             self._receive_batches(min(TICK_SECONDS, remaining_seconds))
             if remaining_seconds == 0:
                 break
+        self._session.check_fencing()
         if self._skips:
             return self._poll_until_skip()
         results = Results(self._request.first_offset, self._parts)
@@ -145,22 +154,7 @@ class Subscriber:
                 f"next_offset must be 0 to {self.next_offset}, the end of the polled results, "
                 f"found {next_offset}"
             )
-        request = messages.CommitPositionRequest(
-            subscription=self._request.subscription,
-            next_offset=next_offset,
-            expected_creation_token=self._request.expected_creation_token,
-            history_token=parse_token(self._history_token),
-            shard_indexes=self._request.shard_indexes,
-            reader_token=self._request.reader_token,
-        )
-        self._session.add_learned_sinks()
-        with _convert_rejections(request.subscription):
-            self._nodes.call_method(
-                "Results/CommitPosition",
-                request,
-                messages.Subscription,
-                _COMMIT_HEDGE_DELAY_SECONDS,
-            )
+        self._commit_position(next_offset)
 
     def close(self) -> None:
         self._is_closed = True
@@ -180,6 +174,48 @@ class Subscriber:
         check_process()
         if self._is_closed:
             raise ClientError("the subscriber is closed; open it again")
+
+    def _commit_position(self, next_offset: int, timeout_seconds: float | None = None) -> None:
+        request = messages.CommitPositionRequest(
+            subscription=self._request.subscription,
+            next_offset=next_offset,
+            expected_creation_token=self._request.expected_creation_token,
+            history_token=parse_token(self._history_token),
+            shard_indexes=self._request.shard_indexes,
+            reader_token=self._request.reader_token,
+        )
+        self._session.add_learned_sinks()
+        try:
+            with _convert_rejections(request.subscription):
+                self._nodes.call_method(
+                    "Results/CommitPosition",
+                    request,
+                    messages.Subscription,
+                    _COMMIT_HEDGE_DELAY_SECONDS,
+                    timeout_seconds=timeout_seconds,
+                )
+        except (SubscriberFencedError, UnknownSubscriptionError) as error:
+            self._rejection = error
+            raise
+        except RejectionError as error:
+            # The subscription was divided or restored.
+            if error.code == grpc.StatusCode.INVALID_ARGUMENT:
+                self._rejection = error
+            raise
+        finally:
+            self._next_token_check_time = time.monotonic() + _TOKEN_CHECK_SECONDS
+
+    def _check_reader_token(self) -> None:
+        """Raises after a fence. Only a fence makes a commit of offset 0 fail."""
+        if self._rejection is not None:
+            raise self._rejection
+        if (
+            self._request.reader_token
+            and time.monotonic() >= self._next_token_check_time
+            and self._session.is_backed_up()
+        ):
+            with suppress(UnknownOutcomeError):
+                self._commit_position(0, _TOKEN_CHECK_SECONDS)
 
     def _poll_until_skip(self) -> Results:
         """Returns the results before the first skip, or raises that if there are none."""

@@ -10,6 +10,7 @@ import io.ecstream.client.UnknownOutcomeException;
 import io.ecstream.launcher.LocalCluster;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -27,14 +28,20 @@ class ProducerRestoreTest {
   @Test
   void onlyProducersWithDiscardedEventsFail(@TempDir Path backupDirectory) throws Exception {
     Path dataDirectory = small.getCluster().getConfigFile().resolveSibling("data");
-    try (Producer cursorProducer = small.openProducer("cursor");
+    try (Producer fencedProducer = small.openProducer("fenced");
         Producer idleProducer = small.openProducer("idle")) {
+      Producer cursorProducer = small.openProducer("cursor");
+      Producer closingProducer = small.openProducer("closing");
+      Producer replacedProducer = small.openProducer("replaced");
+      fencedProducer.send(EVENT).get();
       Producer eventProducer = small.openProducer("events");
       idleProducer.send(EVENT).get();
       small.getCluster().stop();
       PathUtils.copyDirectory(dataDirectory, backupDirectory);
       startCluster();
       cursorProducer.send(EVENT).get();
+      closingProducer.send(EVENT).get();
+      replacedProducer.send(EVENT).get();
       eventProducer.send(EVENT).get();
       small.getCluster().stop();
       PathUtils.cleanDirectory(dataDirectory);
@@ -45,6 +52,18 @@ class ProducerRestoreTest {
           .isInstanceOf(UnknownOutcomeException.class)
           .hasMessageContaining("restored from a backup");
       assertThat(cursorProducer.getCursor()).isEmpty();
+
+      for (String producerId : List.of("fenced", "replaced")) {
+        try (Producer successor = small.openProducer(producerId)) {
+          successor.send(EVENT).get();
+        }
+      }
+      for (Producer producer :
+          List.of(cursorProducer, closingProducer, closingProducer, replacedProducer)) {
+        assertThatThrownBy(producer::close)
+            .isInstanceOf(UnknownOutcomeException.class)
+            .hasMessageContaining("records only 0 of them");
+      }
 
       var future = eventProducer.send(EVENT);
       assertThatThrownBy(() -> eventProducer.close(Duration.ofSeconds(30)))

@@ -1,5 +1,6 @@
 package io.ecstream.client;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -221,8 +223,10 @@ final class NodeChannels implements AutoCloseable {
     }
   }
 
-  void schedule(Runnable task, long delayMillis) {
-    eventLoop.schedule(
+  /** The I/O thread references {@code task} until it has run, or the result is cancelled. */
+  @CanIgnoreReturnValue
+  Future<?> schedule(Runnable task, long delayMillis) {
+    return eventLoop.schedule(
         () -> {
           if (!isClosed.get()) {
             task.run();

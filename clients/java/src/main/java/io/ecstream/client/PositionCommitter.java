@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -27,15 +28,20 @@ final class PositionCommitter {
   /** Exceeds the time of a commit under load, so that a busy sink does not get each one twice. */
   private static final long DELAYED_HEDGE_DELAY_MILLIS = 100;
 
+  private static final long TOKEN_CHECK_INTERVAL_MILLIS = 200;
+
   private final UnaryCaller promptCaller;
   private final UnaryCaller delayedCaller;
   private final String subscription;
   private final Supplier<SubscribeRequest> acceptedRequest;
+  private final Consumer<ClientException> fencingListener;
   private CompletableFuture<Void> lastCommit = CompletableFuture.completedFuture(null);
 
   /** Completes with whether the queued commit has waited for all of DELAY_MILLIS. */
   private CompletableFuture<Boolean> delay = CompletableFuture.completedFuture(false);
 
+  private CompletableFuture<Void> tokenCheck = CompletableFuture.completedFuture(null);
+  private long nextTokenCheckMillis;
   private boolean isLastCommitQueued;
   private long requestedOffset;
   private HistoryToken historyToken = HistoryToken.getDefaultInstance();
@@ -44,7 +50,9 @@ final class PositionCommitter {
       NodeChannels channels,
       Duration timeout,
       String subscription,
-      Supplier<SubscribeRequest> acceptedRequest) {
+      Supplier<SubscribeRequest> acceptedRequest,
+      Consumer<ClientException> fencingListener) {
+    this.fencingListener = fencingListener;
     promptCaller = new UnaryCaller(channels, timeout, 0, HEDGE_DELAY_MILLIS);
     // Spreads the subscribers' commits over the sinks.
     int firstNodeIndex = ThreadLocalRandom.current().nextInt(channels.getNodeCount());
@@ -73,6 +81,15 @@ final class PositionCommitter {
               .thenCompose(previous -> startCall());
     }
     return lastCommit.copy();
+  }
+
+  /** Commits offset 0, which only a fence makes fail, unless it has done so recently. */
+  synchronized void checkReaderToken(long nowMillis) {
+    if (tokenCheck.isDone() && nowMillis >= nextTokenCheckMillis) {
+      nextTokenCheckMillis = nowMillis + TOKEN_CHECK_INTERVAL_MILLIS;
+      tokenCheck =
+          callCommit(delayedCaller, createRequest(0, HistoryToken.getDefaultInstance()).build());
+    }
   }
 
   /** Lets a queued commit start without the rest of its delay. */
@@ -117,11 +134,28 @@ final class PositionCommitter {
 
   private Throwable convertFailure(Throwable failure) {
     Status status = Status.fromThrowable(failure);
+    String message = CallStatuses.describeStatus(status);
     return switch (status.getCode()) {
-      case NOT_FOUND -> new UnknownSubscriptionException(subscription);
-      case OUT_OF_RANGE -> new OffsetReleasedException(CallStatuses.describeStatus(status));
-      case ALREADY_EXISTS -> new SubscriberFencedException(CallStatuses.describeStatus(status));
+      case NOT_FOUND -> reportFencing(new UnknownSubscriptionException(subscription));
+      case OUT_OF_RANGE -> new OffsetReleasedException(message);
+      case ALREADY_EXISTS -> reportFencing(new SubscriberFencedException(message));
+      case INVALID_ARGUMENT -> {
+        // The subscription was divided or restored, unless this subscriber only inspects shards.
+        SubscribeRequest accepted = acceptedRequest.get();
+        if (accepted.getShardIndexesCount() == 0 || accepted.getReaderToken() != 0) {
+          fencingListener.accept(
+              new ClientException(
+                  "a commit of subscription '%s' was rejected: %s"
+                      .formatted(subscription, message)));
+        }
+        yield failure;
+      }
       default -> failure;
     };
+  }
+
+  private ClientException reportFencing(ClientException failure) {
+    fencingListener.accept(failure);
+    return failure;
   }
 }

@@ -122,7 +122,17 @@ final class ProduceSession
     }
   }
 
+  /** An exception stops only this producer, since others share the tick. */
   void handleTick() {
+    try {
+      pollAtTick();
+    } catch (RuntimeException e) {
+      LOGGER.error("Producer '{}' has failed", owner.getProducerId(), e);
+      stopWithUnknownOutcome("the producer has failed with " + e);
+    }
+  }
+
+  private void pollAtTick() {
     if (sender.hasRequests()
         && !isRefused
         && channels.getClockMillis() - progressMillis < UNTIMED_WAIT_MILLIS) {
@@ -197,8 +207,9 @@ final class ProduceSession
     status = status.withCommit(last.getEndSequence(), last.message().getCursor());
     progressMillis = channels.getClockMillis();
     isRefused = false;
-    requests.forEach(PendingRequest::completeFutures);
     window.releaseRequests(requests);
+    requests.forEach(PendingRequest::completeFutures);
+    window.reportCommit(last.getEndSequence());
   }
 
   @Override

@@ -50,6 +50,7 @@ public final class Producer implements AutoCloseable {
   private final SendWindow window;
   private final Object closeLock = new Object();
   private boolean isDisconnected;
+  private @Nullable ClientException verificationFailure;
 
   private Producer(
       ProducerChannels shared,
@@ -254,38 +255,49 @@ public final class Producer implements AutoCloseable {
    * Waits up to {@code flushTimeout} for the accepted events to commit, and disconnects. Every
    * call, also a repeated or concurrent one, returns normally only if all of them are committed.
    *
-   * @throws UnknownOutcomeException if some are still unanswered; their futures fail with it too
+   * <p>If they were committed before the call, it asks the cluster whether a restore from a backup
+   * has discarded any since. With a {@code flushTimeout} of zero, it does not ask.
+   *
+   * @throws UnknownOutcomeException if some are still unanswered, and their futures fail with it
+   *     too; or if the cluster does not confirm the acknowledged ones
    * @throws ClientException if the producer failed with uncommitted events
    */
   public void close(Duration flushTimeout) {
     channels.checkMayBlock();
     window.close();
+    boolean wasIdle = getCommittedSequence() == getNextSequence();
     try {
       window.awaitCommit(TimeUnit.NANOSECONDS.convert(flushTimeout));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    disconnectOnce();
-    window.throwIfIncomplete();
+    // A concurrent call waits for the first one.
+    synchronized (closeLock) {
+      if (!isDisconnected) {
+        isDisconnected = true;
+        long sequence = getCommittedSequence();
+        if (wasIdle && sequence > 0 && flushTimeout.compareTo(Duration.ZERO) > 0) {
+          verificationFailure = owner.verifySequence(sequence, flushTimeout).orElse(null);
+        }
+        disconnectSession();
+      }
+      window.throwIfIncomplete();
+      if (verificationFailure != null) {
+        throw verificationFailure.createCopy();
+      }
+    }
   }
 
-  /** A concurrent call waits for the first one. */
-  private void disconnectOnce() {
-    synchronized (closeLock) {
-      if (isDisconnected) {
-        return;
-      }
-      isDisconnected = true;
-      String problem = getStatus().problem();
-      channels.executeAndWait(
-          () -> {
-            session.stopWithUnknownOutcome(
-                "the producer was closed" + (problem.isEmpty() ? "" : " (" + problem + ")"));
-            shared.removeSession(session);
-          });
-      owner.cancelCalls();
-      shared.releaseChannels();
-    }
+  private void disconnectSession() {
+    String problem = getStatus().problem();
+    channels.executeAndWait(
+        () -> {
+          session.stopWithUnknownOutcome(
+              "the producer was closed" + (problem.isEmpty() ? "" : " (" + problem + ")"));
+          shared.removeSession(session);
+        });
+    owner.cancelCalls();
+    shared.releaseChannels();
   }
 
   private Supplier<CompletableFuture<Long>> prepareEvent(Event event) {

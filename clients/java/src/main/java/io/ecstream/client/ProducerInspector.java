@@ -14,9 +14,6 @@ public final class ProducerInspector implements AutoCloseable {
   /** What {@code producerId} has committed; sequence 0 and an empty cursor if it is unused. */
   public record CommittedState(String producerId, long committedSequence, ByteString cursor) {}
 
-  /** The largest uint64. With this expected_epoch, OpenProducer only reports the state. */
-  private static final long UNREACHABLE_EPOCH = -1;
-
   private final NodeChannels channels;
   private final UnaryCaller caller;
 
@@ -52,7 +49,7 @@ public final class ProducerInspector implements AutoCloseable {
             OpenProducerRequest.newBuilder()
                 .setProducerId(producerId)
                 .setOwnerToken(UnaryCaller.createToken())
-                .setExpectedEpoch(UNREACHABLE_EPOCH)
+                .setExpectedEpoch(ProducerOwner.UNREACHABLE_EPOCH)
                 .build());
     return new CommittedState(producerId, response.getCommittedSequence(), response.getCursor());
   }

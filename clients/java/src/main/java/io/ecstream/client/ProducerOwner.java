@@ -6,11 +6,18 @@ import io.ecstream.protocol.v1.IngestGrpc;
 import io.ecstream.protocol.v1.OpenProducerRequest;
 import io.ecstream.protocol.v1.OpenProducerResponse;
 import io.ecstream.protocol.v1.ProduceRequest;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The calls that identify one instance of a producer id by its owner token. */
 final class ProducerOwner {
+  /** The largest uint64. With this expected_epoch, OpenProducer only reports the state. */
+  static final long UNREACHABLE_EPOCH = -1;
+
   private final UnaryCaller caller;
   private final OpenProducerRequest template;
   private final PendingResults pendingResults = new PendingResults();
@@ -74,6 +81,41 @@ final class ProducerOwner {
                     .setCursor(cursor))
             .build();
     return UnaryCaller.awaitResult(startCall(request));
+  }
+
+  /**
+   * Returns a failure unless the cluster confirms within {@code timeout} that it has this
+   * instance's events below {@code sequence}. A restore from a backup can have discarded them.
+   */
+  Optional<ClientException> verifySequence(long sequence, Duration timeout) {
+    String problem;
+    try {
+      OpenProducerRequest request =
+          template.toBuilder().setExpectedEpoch(UNREACHABLE_EPOCH).build();
+      OpenProducerResponse response =
+          caller
+              .withTimeout(timeout)
+              .callMethodAsync(IngestGrpc.getOpenProducerMethod(), request)
+              .join();
+      long ownerSequence =
+          response.hasOwnerSequence()
+              ? response.getOwnerSequence()
+              : response.getCommittedSequence();
+      if (ownerSequence >= sequence) {
+        return Optional.empty();
+      }
+      problem =
+          "the cluster records only %d of them for this instance, so it was restored from a backup, or the producer id was deleted or opened more than 16 times since"
+              .formatted(ownerSequence);
+    } catch (CompletionException e) {
+      problem =
+          "the cluster has not confirmed that no restore from a backup has discarded them (%s)"
+              .formatted(Objects.requireNonNull(e.getCause()).getMessage());
+    }
+    return Optional.of(
+        new UnknownOutcomeException(
+            "%d events of producer '%s' were acknowledged, but %s; open the producer again to learn its committed sequence"
+                .formatted(sequence, getProducerId(), problem)));
   }
 
   /** Fails the unanswered calls, whose channels may stay open for other producers. */

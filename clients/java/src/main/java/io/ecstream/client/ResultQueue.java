@@ -64,6 +64,13 @@ final class ResultQueue {
     notifyAll();
   }
 
+  /** Drops the results that are not taken. Call it after {@link #recordFailure}. */
+  synchronized void clearResults() {
+    earlierResults.clear();
+    batches = new ArrayList<>();
+    byteCount = 0;
+  }
+
   synchronized boolean isFull() {
     return byteCount >= MAX_BYTES;
   }

@@ -129,12 +129,16 @@ final class SendWindow {
     return sealedSequence + openFutures.size();
   }
 
-  /** Frees the bytes of committed requests, whose futures are complete. */
+  /** Frees the bytes of committed requests. Their futures' callbacks may send again. */
   synchronized void releaseRequests(List<PendingRequest> requests) {
     for (PendingRequest request : requests) {
       usedBytes -= request.getRetainedBytes();
-      reportedSequence = request.getEndSequence();
     }
+  }
+
+  /** Wakes the waiting threads, once the futures below {@code endSequence} are complete. */
+  synchronized void reportCommit(long endSequence) {
+    reportedSequence = endSequence;
     notifyAll();
   }
 

@@ -48,10 +48,11 @@ final class SubscribeSession implements ResultReceiver.Transport, ResultReceiver
   private boolean isStopped;
   private boolean isPollScheduled;
   private boolean isWatchingSinks;
+  private boolean hasBeenFull;
   private long firstSkippedOffset = Long.MAX_VALUE;
   private List<String> activeSinks = List.of();
   private volatile boolean isFiltered;
-  private volatile @Nullable SubscriberFencedException fencing;
+  private volatile @Nullable ClientException fencing;
   private volatile long failoverCount;
   private volatile List<String> unreachableSinks = List.of();
   private volatile String problem = "no response";
@@ -75,10 +76,23 @@ final class SubscribeSession implements ResultReceiver.Transport, ResultReceiver
 
   /** Throws once the subscriber is fenced, since its queued results belong to the next reader. */
   void checkFencing() {
-    SubscriberFencedException failure = fencing;
+    ClientException failure = fencing;
     if (failure != null) {
       throw failure;
     }
+  }
+
+  /** Stops the session, since a commit has found that its results belong to another reader. */
+  void recordFencing(ClientException failure) {
+    fencing = failure;
+    channels.execute(() -> stopSession(failure));
+  }
+
+  /** Returns whether the end of a call may be waiting behind responses that are not requested. */
+  boolean isBackedUp() {
+    boolean wasFull = hasBeenFull;
+    hasBeenFull = false;
+    return !isStopped && acceptance.isDone() && (wasFull || queue.isFull());
   }
 
   boolean isFiltered() {
@@ -186,6 +200,7 @@ final class SubscribeSession implements ResultReceiver.Transport, ResultReceiver
   @Override
   public void onResults(List<ResultRun> runs, long nextOffset) {
     queue.addResults(runs, nextOffset, receiver.getHistoryToken());
+    hasBeenFull |= queue.isFull();
   }
 
   @Override

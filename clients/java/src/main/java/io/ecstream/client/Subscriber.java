@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
@@ -46,8 +47,15 @@ public final class Subscriber implements AutoCloseable {
             channels,
             config.timeout(),
             request.getSubscription(),
-            () -> session.getAcceptance().join());
-    channels.setTickListener(session::handleTick);
+            () -> session.getAcceptance().join(),
+            session::recordFencing);
+    channels.setTickListener(
+        () -> {
+          session.handleTick();
+          if (request.getReaderToken() != 0 && session.isBackedUp()) {
+            committer.checkReaderToken(channels.getClockMillis());
+          }
+        });
   }
 
   /**
@@ -90,8 +98,8 @@ public final class Subscriber implements AutoCloseable {
    *
    * @throws UnknownSubscriptionException if {@code subscription} does not exist
    * @throws OffsetReleasedException if {@code firstOffset} is no longer retained
-   * @throws ClientException if {@code firstOffset} is past the subscription's position, and only
-   *     the token could show that no restore from a backup has replaced the results between them
+   * @throws ClientException if {@code firstOffset} is past the subscription's last commit, and only
+   *     the token could show that no restore from a backup has replaced the results below it
    */
   public static Subscriber open(ClientConfig config, String subscription, long firstOffset)
       throws InterruptedException {
@@ -157,6 +165,7 @@ public final class Subscriber implements AutoCloseable {
     session.checkFencing();
     ResultQueue.PolledResults results =
         session.getQueue().takeBatches(TimeUnit.NANOSECONDS.convert(timeout));
+    session.checkFencing();
     if (results.nextOffset() > nextOffset) {
       historyToken = results.historyToken();
       nextOffset = results.nextOffset();
@@ -226,6 +235,7 @@ public final class Subscriber implements AutoCloseable {
         return;
       }
       channels.executeAndWait(() -> session.stopSession(createClosedException()));
+      session.getQueue().clearResults();
       committer.cancelDelay();
       committer.getLastCommit().exceptionally(failure -> null).join();
       channels.close();
@@ -265,16 +275,17 @@ public final class Subscriber implements AutoCloseable {
       throws InterruptedException {
     Subscriber subscriber = new Subscriber(config, request);
     CompletableFuture<SubscribeRequest> acceptance = subscriber.session.getAcceptance();
-    subscriber.channels.schedule(
-        () ->
-            acceptance.completeExceptionally(
-                new UnknownOutcomeException(
-                    "no sink accepted subscription '%s' within %d ms; check that the cluster is running. %s"
-                        .formatted(
-                            request.getSubscription(),
-                            config.timeout().toMillis(),
-                            subscriber.session.getProblem()))),
-        config.timeout().toMillis());
+    Future<?> timeoutTask =
+        subscriber.channels.schedule(
+            () ->
+                acceptance.completeExceptionally(
+                    new UnknownOutcomeException(
+                        "no sink accepted subscription '%s' within %d ms; check that the cluster is running. %s"
+                            .formatted(
+                                request.getSubscription(),
+                                config.timeout().toMillis(),
+                                subscriber.session.getProblem()))),
+            config.timeout().toMillis());
     try {
       SubscribeRequest accepted = UnaryCaller.awaitResult(acceptance);
       subscriber.historyToken = accepted.getHistoryToken();
@@ -283,6 +294,8 @@ public final class Subscriber implements AutoCloseable {
     } catch (RuntimeException | InterruptedException e) {
       subscriber.close();
       throw e;
+    } finally {
+      timeoutTask.cancel(false);
     }
   }
 }

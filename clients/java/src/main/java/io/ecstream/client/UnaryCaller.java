@@ -32,8 +32,8 @@ final class UnaryCaller {
   private final Duration timeout;
   private final long hedgeDelayMillis;
 
-  /** The node that answered last. Confined to the I/O thread, like all state of a call. */
-  private int firstNodeIndex;
+  /** The node that answered last. The state of a call is confined to the I/O thread. */
+  private volatile int firstNodeIndex;
 
   UnaryCaller(NodeChannels channels, Duration timeout, int firstNodeIndex) {
     this(channels, timeout, firstNodeIndex, DEFAULT_HEDGE_DELAY_MILLIS);
@@ -45,6 +45,11 @@ final class UnaryCaller {
     this.channels = channels;
     this.timeout = timeout;
     this.firstNodeIndex = firstNodeIndex;
+  }
+
+  /** Returns a caller whose calls have {@code newTimeout}. */
+  UnaryCaller withTimeout(Duration newTimeout) {
+    return new UnaryCaller(channels, newTimeout, firstNodeIndex, hedgeDelayMillis);
   }
 
   /** Returns a random nonzero number by which the cluster recognizes a repeated call. */

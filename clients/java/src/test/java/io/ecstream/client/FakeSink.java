@@ -56,6 +56,10 @@ final class FakeSink extends FakeNode {
   volatile long clockErrorMillis;
   final AtomicLong listCallCount = new AtomicLong();
   volatile long position;
+
+  /** Fails the commits, but ends no Subscribe call, as if its end followed unread responses. */
+  volatile boolean isReaderFenced;
+
   volatile long retainedOffset;
   volatile long skippedOffset = -1;
 
@@ -159,6 +163,10 @@ final class FakeSink extends FakeNode {
     @Override
     public void commitPosition(
         CommitPositionRequest request, StreamObserver<Subscription> response) {
+      if (isReaderFenced) {
+        response.onError(Status.ALREADY_EXISTS.asException());
+        return;
+      }
       if (request.getNextOffset() < retainedOffset) {
         response.onError(Status.OUT_OF_RANGE.withDescription("has expired").asException());
         return;

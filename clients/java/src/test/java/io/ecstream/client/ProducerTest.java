@@ -68,6 +68,32 @@ class ProducerTest {
   }
 
   @Test
+  void theCallbackOfTheLastFutureFindsTheWindowEmpty() throws Exception {
+    try (Producer bounded =
+        Producer.open(config, "p", ProducerOptions.DEFAULTS.withMaxWindowBytes(1))) {
+      sources.forEach(source -> source.refusedSequence = 0);
+      CompletableFuture<Boolean> isAccepted =
+          bounded
+              .send(createEvents(0, 5))
+              .thenApply(sequence -> bounded.trySend(createEvents(5, 10)).isPresent());
+      sources.forEach(source -> source.refusedSequence = Long.MAX_VALUE);
+
+      assertThat(isAccepted.get()).isTrue();
+    }
+  }
+
+  @Test
+  void closeFailsIfNoSourceConfirmsTheAcknowledgedEvents() throws Exception {
+    Producer idle = Producer.open(config, "p");
+    idle.send(createEvents(0, 5)).get();
+    sources.forEach(FakeSource::close);
+
+    assertThatThrownBy(() -> idle.close(Duration.ofMillis(50)))
+        .isInstanceOf(UnknownOutcomeException.class)
+        .hasMessageContaining("has not confirmed");
+  }
+
+  @Test
   void readsEveryResponseOfABundle() throws Exception {
     second.close();
     first.bundledResponseCount = 2;

@@ -6,7 +6,9 @@ import static org.awaitility.Awaitility.await;
 
 import io.ecstream.protocol.v1.SubscribeRequest;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -16,6 +18,8 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class SubscriberTest {
+  private static final SubscriptionPart SHARD = new SubscriptionPart("default", List.of(0), 1);
+
   private final FakeSink first = new FakeSink();
   private final FakeSink second = new FakeSink();
   private final List<FakeSink> sinks = List.of(first, second);
@@ -218,6 +222,68 @@ class SubscriberTest {
       await().until(() -> futures.stream().allMatch(CompletableFuture::isDone));
       assertThat(second.committedOffsets).endsWith(100L).hasSizeLessThan(50);
       assertThatThrownBy(() -> subscriber.commit(101)).isInstanceOf(IllegalArgumentException.class);
+    }
+  }
+
+  @Test
+  void returnsNoQueuedResultAfterACommitHasFoundTheFence() throws Exception {
+    try (Subscriber subscriber = Subscriber.open(config, SHARD, 0, "")) {
+      readUntil(subscriber, 100);
+      setEndOffset(200);
+      sinks.forEach(sink -> sink.isReaderFenced = true);
+
+      assertThatThrownBy(() -> subscriber.commit(100))
+          .isInstanceOf(SubscriberFencedException.class);
+      assertThatThrownBy(() -> subscriber.poll(Duration.ofMinutes(1)))
+          .isInstanceOf(SubscriberFencedException.class);
+    }
+  }
+
+  @Test
+  void findsTheFenceWithoutACommitWhileItsQueueIsFull() throws Exception {
+    sinks.forEach(sink -> sink.stream = "s".repeat(1000));
+    setEndOffset(Long.MAX_VALUE / 2);
+    try (Subscriber subscriber = Subscriber.open(config, SHARD, 0, "")) {
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> sinks.stream().anyMatch(sink -> sink.committedOffsets.contains(0L)));
+      sinks.forEach(sink -> sink.isReaderFenced = true);
+
+      // Each poll frees the queue, so the next one waits until it is full again.
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .pollInterval(Duration.ofSeconds(1))
+          .untilAsserted(
+              () ->
+                  assertThatThrownBy(() -> subscriber.poll(Duration.ZERO))
+                      .isInstanceOf(SubscriberFencedException.class));
+    }
+  }
+
+  @Test
+  void aSharedIoThreadKeepsNoClosedSubscriber() throws Exception {
+    List<Subscriber> others = new ArrayList<>();
+    try {
+      while (others.size() < IoThread.MAX_THREAD_COUNT) {
+        others.add(Subscriber.open(config, "default"));
+      }
+      var closed = new WeakReference<>(openAndClose(config.withTimeout(Duration.ofHours(1))));
+
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(
+              () -> {
+                System.gc();
+                return closed.get() == null;
+              });
+    } finally {
+      others.forEach(Subscriber::close);
+    }
+  }
+
+  private static Subscriber openAndClose(ClientConfig config) throws InterruptedException {
+    try (Subscriber subscriber = Subscriber.open(config, "default")) {
+      return subscriber;
     }
   }
 

@@ -226,7 +226,16 @@ public final class ProducerTable {
             .setEpoch(producer.getEpoch())
             .setCommittedSequence(producer.getCommittedSequence())
             .setCursor(producer.getCursor())
+            .setOwnerSequence(findOwnerSequence(producer, request.getOwnerToken()))
             .build());
+  }
+
+  private static long findOwnerSequence(ProducerState producer, long ownerToken) {
+    if (producer.getOwnerToken() == ownerToken) {
+      return producer.getCommittedSequence();
+    }
+    int index = producer.getFencedOwnerTokensList().reversed().indexOf(ownerToken);
+    return index < 0 ? 0 : producer.getFencedSequencesList().reversed().get(index);
   }
 
   private boolean mayCreateId(OpenProducerRequest request, MetadataLimits limits) {
