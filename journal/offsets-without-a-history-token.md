@@ -1,5 +1,7 @@
 # An offset without a history token is verified against the lineage
 
+> Since [a later bug](bugs/clients/stored-offset-without-token.md), the last commit counts only for a running subscriber.
+
 **Problem.** After a restore to offset 100, a subscriber that opened at its stored offset 200 without a token [skipped 100 new results](bugs/storage-and-consensus/restore-skips-results-silently.md), and its commit released them.
 The cluster cannot know that it was restored: a restore removes every trace of the discarded history, and each controller that first leads starts a segment of the lineage, after a restart too.
 

@@ -45,7 +45,7 @@ public final class ClusterTarget implements LoadTarget {
       throws InterruptedException {
     StartState start = readStartState(config, subscription);
     ClientConfig clientConfig = ClientConfigs.create(config);
-    Subscriber subscriber = Subscriber.open(clientConfig, subscription, start.nextOffset());
+    Subscriber subscriber = Subscriber.seekToOffset(clientConfig, subscription, start.nextOffset());
     try {
       return new ClusterTarget(
           start, subscriber, ClusterProducers.open(clientConfig, producerIndexes, connectionCount));

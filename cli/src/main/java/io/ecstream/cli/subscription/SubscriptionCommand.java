@@ -167,7 +167,8 @@ public final class SubscriptionCommand {
               ControlCharacters.escapeText(subscription.getName()),
               subscription.getPosition(),
               subscription.getIsExpired() ? "expired" : Long.toString(subscription.getLag()),
-              ControlCharacters.escapeText(formatOptions(subscription))));
+              formatLastCommit(subscription.getPosition(), subscription.getSkippedCount())
+                  + ControlCharacters.escapeText(formatOptions(subscription))));
       for (int index = 0; index < subscription.getShardsCount(); index++) {
         Shard shard = subscription.getShards(index);
         table.append(
@@ -175,10 +176,14 @@ public final class SubscriptionCommand {
                 formatShardName(index),
                 shard.getPosition(),
                 subscription.getIsExpired() ? "expired" : Long.toString(shard.getLag()),
-                ""));
+                formatLastCommit(shard.getPosition(), shard.getSkippedCount())));
       }
     }
     return table.toString();
+  }
+
+  private static String formatLastCommit(long position, long skippedCount) {
+    return skippedCount == 0 ? "" : "  last commit: " + (position - skippedCount);
   }
 
   private static String formatShardName(int index) {
@@ -220,17 +225,24 @@ public final class SubscriptionCommand {
               .put("name", subscription.getName())
               .put("position", subscription.getPosition())
               .put("lag", subscription.getLag());
+      if (subscription.getSkippedCount() > 0) {
+        entry.put("last_commit", subscription.getPosition() - subscription.getSkippedCount());
+      }
       if (subscription.hasFilter()) {
         subscription.getFilter().getNamesList().forEach(entry.putArray("streams")::add);
         subscription.getFilter().getPrefixesList().forEach(entry.putArray("stream_prefixes")::add);
         entry.put("unlabelled_only", subscription.getFilter().getUnlabelledOnly());
       }
       for (Shard shard : subscription.getShardsList()) {
-        entry
-            .withArrayProperty("shards")
-            .addObject()
-            .put("position", shard.getPosition())
-            .put("lag", shard.getLag());
+        ObjectNode shardEntry =
+            entry
+                .withArrayProperty("shards")
+                .addObject()
+                .put("position", shard.getPosition())
+                .put("lag", shard.getLag());
+        if (shard.getSkippedCount() > 0) {
+          shardEntry.put("last_commit", shard.getPosition() - shard.getSkippedCount());
+        }
       }
       if (subscription.getMaxLag() > 0) {
         entry

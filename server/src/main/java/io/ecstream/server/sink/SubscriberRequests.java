@@ -7,6 +7,7 @@ import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
 import io.ecstream.protocol.v1.Subscription;
 import io.ecstream.server.admin.CallGate;
+import io.ecstream.server.metadata.HistoryDivergence;
 import io.ecstream.server.metadata.command.Outcome;
 import io.ecstream.server.metadata.order.SkipHistory;
 import io.ecstream.server.metadata.replica.MetadataReplica;
@@ -121,55 +122,92 @@ public final class SubscriberRequests {
 
   /** A restore closes every connection, so the results of an open one are of this history. */
   private Status validateCommitHistory(CommitPositionRequest request, ClientConnection connection) {
-    Status status = validateHistoryToken(request.getHistoryToken());
     Optional<SubscriptionState> subscription = findSubscription(request.getSubscription());
-    if (!status.isOk()
-        || subscription.isEmpty()
-        || connection.hasOpened(request.getSubscription())) {
+    List<Integer> shardIndexes = request.getShardIndexesList();
+    if (subscription.isEmpty()) {
+      return isCurrentHistory(request.getHistoryToken())
+          ? Status.OK
+          : SubscriptionErrors.createNotFoundStatus(request.getSubscription());
+    }
+    boolean hasOpened = connection.hasOpened(request.getSubscription());
+    if (hasOpened && isCurrentHistory(request.getHistoryToken())) {
+      return Status.OK;
+    }
+    Status status = subscription.get().checkShards(shardIndexes, 0);
+    if (!status.isOk()) {
       return status;
     }
-    List<Integer> shardIndexes = request.getShardIndexesList();
-    status = subscription.get().checkShards(shardIndexes, 0);
-    return status.isOk()
+    SubscriptionProgress progress = subscription.get().getProgress(shardIndexes);
+    HistoryToken token = request.getHistoryToken();
+    return isCurrentHistory(token)
         ? validateSkippedResults(
-            subscription.get(), shardIndexes, request.getNextOffset(), request.getHistoryToken())
-        : status;
+            request.getSubscription(),
+            progress,
+            request.getNextOffset(),
+            token,
+            /* isReading= */ true)
+        : createDivergedStatus(token, progress);
   }
 
   /**
-   * Verifies that a client which continues at {@code offset} has read this history's results from
-   * the position on. The subscription's last commit and the valid {@code token} each prove that up
-   * to their offset. Beyond both, it holds unless a restore or a skip of lost input may have
-   * replaced results there.
+   * Verifies that a client which continues at {@code offset} has read this history's results. The
+   * valid {@code token} proves that up to its offset. Beyond, it holds unless a restore or a skip
+   * of lost input may have replaced results there.
+   *
+   * @param isReading the client has been reading this subscription, so its last commit proves as
+   *     much as a token. An offset that a client has stored may be older than that commit
    */
   private Status validateSkippedResults(
-      SubscriptionState subscription, List<Integer> shardIndexes, long offset, HistoryToken token) {
-    SubscriptionProgress progress = subscription.getProgress(shardIndexes);
+      String name,
+      SubscriptionProgress progress,
+      long offset,
+      HistoryToken token,
+      boolean isReading) {
     long position = progress.position();
-    long verifiedOffset = Math.max(progress.committedOffset(), token.getEndOffset());
+    long lastCommit = progress.committedOffset();
+    long verifiedOffset =
+        Math.max(isReading || offset <= position ? lastCommit : 0, token.getEndOffset());
+    long firstReadOffset = Math.max(lastCommit, verifiedOffset);
     SkipHistory skips = replica.getState().getSkips().getHistory();
     boolean mayBeReplaced =
         replica.getState().mayBeRestoredBetween(verifiedOffset, offset)
-            || skips.divergesBetween(verifiedOffset, offset);
-    if (offset <= position || !mayBeReplaced || skips.containsOffsets(verifiedOffset, offset)) {
+            || skips.divergesBetween(firstReadOffset, offset);
+    // The cluster advances a filter's position, also past the offsets of discarded results.
+    boolean isStoredOffset =
+        offset > position
+            || (token.getEndOffset() == 0
+                && !isReading
+                && offset > lastCommit
+                && offset < position);
+    if (!isStoredOffset || !mayBeReplaced || skips.containsOffsets(firstReadOffset, offset)) {
       return Status.OK;
     }
     return Status.INVALID_ARGUMENT.withDescription(
-        "offset %d is past the position %d of subscription '%s', and no history_token names the results between them, which differ if the cluster was restored from a backup; pass the token that was stored with the offset, or open the subscription at its position, or seek to skip those results"
-            .formatted(offset, position, subscription.getName()));
+        "offset %1$d is past the last commit %2$d of subscription '%3$s', and no history_token names the results below it, which differ if the cluster was restored from a backup; pass the token that was stored with the offset, or discard the stored results from offset %2$d on and open the subscription there, or seek to skip those results"
+            .formatted(offset, lastCommit, name));
   }
 
-  private Status validateHistoryToken(HistoryToken token) {
-    if (token.getEndOffset() == 0
+  private boolean isCurrentHistory(HistoryToken token) {
+    return token.getEndOffset() == 0
         || replica
             .getState()
             .findResultToken(token.getEndOffset())
-            .equals(OptionalLong.of(token.getResultToken()))) {
-      return Status.OK;
-    }
+            .equals(OptionalLong.of(token.getResultToken()));
+  }
+
+  private Status createDivergedStatus(HistoryToken token, SubscriptionProgress progress) {
+    long lastCommit = progress.committedOffset();
+    OptionalLong divergence = HistoryDivergence.findOffset(replica.getState(), token);
+    long discardedOffset = Math.min(divergence.orElse(lastCommit), lastCommit);
     return Status.INVALID_ARGUMENT.withDescription(
-        "the cluster cannot confirm that its results below offset %d are those that history_token names, as after it was restored from a backup or skipped lost input; discard the stored results past the subscription's position, and open it at that position"
-            .formatted(token.getEndOffset()));
+        "the cluster cannot confirm that its results below offset %d are those that history_token names, as after it was restored from a backup or skipped lost input. %s; discard the stored results from offset %d on, and open the subscription at its last commit, offset %d"
+            .formatted(
+                token.getEndOffset(),
+                divergence.isEmpty()
+                    ? "The token does not show where the histories diverge. Open with an earlier token to verify the results that you keep"
+                    : "The histories diverge at offset " + divergence.getAsLong(),
+                discardedOffset,
+                lastCommit));
   }
 
   private void submitCommit(
@@ -226,9 +264,9 @@ public final class SubscriberRequests {
           "expected_creation_token is absent, and this connection has not opened subscription '%s', so the call may continue a deleted one; upgrade its client"
               .formatted(name));
     }
-    Status historyStatus = validateHistoryToken(request.getHistoryToken());
-    if (!historyStatus.isOk()) {
-      return historyStatus;
+    SubscriptionProgress progress = current.getProgress(shardIndexes);
+    if (!isCurrentHistory(request.getHistoryToken())) {
+      return createDivergedStatus(request.getHistoryToken(), progress);
     }
     long endOffset = replica.getState().getOrder().getNextOffset();
     if (Long.compareUnsigned(request.getFirstOffset(), endOffset) > 0) {
@@ -239,7 +277,11 @@ public final class SubscriberRequests {
     return request.getSeek()
         ? Status.OK
         : validateSkippedResults(
-            current, shardIndexes, request.getFirstOffset(), request.getHistoryToken());
+            name,
+            progress,
+            request.getFirstOffset(),
+            request.getHistoryToken(),
+            isContinuation(request));
   }
 
   private Optional<SubscriptionState> findSubscription(String name) {
