@@ -37,7 +37,7 @@ class SourceHandler:
         response = (
             JobDescription(features=features, max_request_events=1000)
             if details.method.endswith("/GetJob")
-            else OpenProducerResponse(is_opened=True)
+            else OpenProducerResponse(is_opened=True, owner_sequence=EVENT_COUNT)
         )
         return grpc.unary_unary_rpc_method_handler(lambda *_: response.SerializeToString())
 

@@ -13,7 +13,7 @@ from ecstream.v1.ecstream_pb2 import SinkPair, SubscribeResponse
 TIMEOUT_SECONDS = 120
 
 
-class FencingSink(grpc.GenericRpcHandler):
+class FencingSink(grpc.GenericRpcHandler):  # type: ignore[misc]
     def service(self, details: grpc.HandlerCallDetails) -> grpc.RpcMethodHandler:
         if details.method.endswith("/Subscribe"):
             return grpc.unary_stream_rpc_method_handler(self.send_responses)

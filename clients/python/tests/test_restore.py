@@ -97,9 +97,9 @@ def test_an_offset_without_a_token_is_refused_after_a_restore(restored: Restored
         Subscriber(restored.config, "default", 150).close()
 
 
-def test_an_offset_up_to_the_backup_needs_no_token(restored: RestoredCluster) -> None:
-    with Subscriber(restored.config, "default", 100) as subscriber:
-        assert len(subscriber.poll(TIMEOUT_SECONDS, min_count=300)) == 300
+def test_the_position_needs_no_token(restored: RestoredCluster) -> None:
+    with Subscriber(restored.config, "default", 50) as subscriber:
+        assert len(subscriber.poll(TIMEOUT_SECONDS, min_count=350)) == 350
 
 
 def test_a_seek_skips_the_results_of_the_restored_cluster(restored: RestoredCluster) -> None:

@@ -17,7 +17,13 @@ from ecstream._nodes import Nodes, RejectionError, create_token
 from ecstream._streaming import TICK_SECONDS
 from ecstream._subscribe_session import SubscribeSession, convert_rejection
 from ecstream.config import ClientConfig
-from ecstream.errors import ClientError, EventsSkippedError, UnknownOutcomeError
+from ecstream.errors import (
+    ClientError,
+    EventsSkippedError,
+    SubscriberFencedError,
+    UnknownOutcomeError,
+    UnknownSubscriptionError,
+)
 from ecstream.results import ResultPart, Results
 from ecstream.v1 import ecstream_pb2 as messages
 

@@ -7,6 +7,7 @@ import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.concurrent.FutureTask;
+import picocli.CommandLine.Model.OptionSpec;
 
 /** The outcome of an {@code ecstream} command that ran in the test's JVM. */
 public record CommandResult(int exitCode, String output, String errors) {
@@ -19,6 +20,13 @@ public record CommandResult(int exitCode, String output, String errors) {
     try {
       int exitCode =
           Main.createCommandLine()
+              // The rows go to the buffer, but consume sees the pipe of the test's JVM.
+              .setDefaultValueProvider(
+                  argument ->
+                      argument instanceof OptionSpec option
+                              && option.longestName().equals("--commit-on-read")
+                          ? "true"
+                          : null)
               .setErr(new PrintWriter(errors, true))
               .execute(Arrays.stream(arguments).map(String::valueOf).toArray(String[]::new));
       return new CommandResult(

@@ -6,6 +6,9 @@ import io.ecstream.cli.StandardOutput;
 import io.ecstream.cli.consume.SubscriptionClient.Reader;
 import io.ecstream.cli.csv.ResultFormat;
 import io.ecstream.client.ClientConfig;
+import io.ecstream.client.ClientException;
+import io.ecstream.client.SubscriberFencedException;
+import io.ecstream.client.UnknownOutcomeException;
 import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.protocol.v1.Subscription;
 import java.io.IOException;
@@ -21,6 +24,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 @Command(
@@ -31,6 +35,8 @@ import picocli.CommandLine.Spec;
           + " --output-directory with no gap or repeat. To rotate files, use --output-directory."
     })
 public final class ConsumeCommand implements Callable<Integer> {
+  private static final Path STANDARD_OUTPUT = Path.of("/dev/stdout");
+
   @Spec private CommandSpec spec;
   @Mixin private ConfigOption configOption;
   @Mixin private SubscriptionOptions subscriptionOptions;
@@ -57,19 +63,61 @@ public final class ConsumeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     outputOptions.validateOptions();
+    if (isUncommittedPipe()) {
+      announceUncommittedPipe();
+    }
     ClientConfig config = ClientConfigs.create(configOption.readConfig()).withTimeout(callTimeout);
     try (ProgressReporter progress = new ProgressReporter(getErrors(), "results written")) {
       WaitReasons waits = new WaitReasons(config);
       progress.setWaitReasonSupplier(waits::findReason);
-      new Run(
-              new SubscriptionClient(
-                  config, subscriptionOptions.getName(), subscriptionOptions.getShardIndex()),
-              progress,
-              waits)
-          .copyToOutput();
+      copyOrFinishOutput(config, progress, waits);
       progress.printSummary();
     }
     return 0;
+  }
+
+  private void copyOrFinishOutput(ClientConfig config, ProgressReporter progress, WaitReasons waits)
+      throws IOException, InterruptedException {
+    String name = subscriptionOptions.getName();
+    Integer shardIndex = subscriptionOptions.getShardIndex();
+    OutputOwner owner = null;
+    try {
+      SubscriptionClient client = new SubscriptionClient(config, name, shardIndex);
+      owner = client.getOwner();
+      new Run(client, progress, waits).copyToOutput();
+    } catch (IOException | ClientException | IllegalArgumentException e) {
+      Path directory = outputOptions.getDirectory();
+      if (directory != null && !(e instanceof UnknownOutcomeException)) {
+        new AbandonedDirectory(OutputPaths.forDirectory(directory), config, name, shardIndex)
+            .finishHiddenFile(owner, e.getCause() instanceof SubscriberFencedException)
+            .ifPresent(getErrors()::println);
+      }
+      throw e;
+    }
+  }
+
+  private boolean isUncommittedPipe() throws IOException {
+    Path file = outputOptions.getFile();
+    return !outputOptions.commitsOnRead()
+        && outputOptions.getDirectory() == null
+        && (file == null || outputOptions.isDevice())
+        && PipeDescriptor.isPipeOrSocket(file == null ? STANDARD_OUTPUT : file);
+  }
+
+  /** A run without an end would fill the backlog while it seems to consume. */
+  private void announceUncommittedPipe() {
+    String remedy =
+        "Pass --output or --output-directory, or accept with --commit-on-read that a failure of the reader loses rows";
+    if (!stopsAtEnd && subscriptionOptions.getEndOffset() == Long.MAX_VALUE) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "the reader of a pipe cannot confirm that it has stored a row, and without commits the backlog would fill. %s. To read without committing, pass --until-end or --count"
+              .formatted(remedy));
+    }
+    getErrors()
+        .printf(
+            "warning: nothing is committed on a pipe, so the results stay in the backlog, and the next run repeats them. %s%n",
+            remedy);
   }
 
   private PrintWriter getErrors() {
@@ -99,7 +147,7 @@ public final class ConsumeCommand implements Callable<Integer> {
         copyToDirectory(directory);
       } else if (file == null) {
         try (PipeDescriptor pipe =
-            PipeDescriptor.isPipe(Path.of("/dev/stdout"))
+            PipeDescriptor.isPipe(STANDARD_OUTPUT)
                 ? PipeDescriptor.duplicateStandardOutput()
                 : null) {
           copyToStream(new StandardOutput(), pipe);
@@ -117,7 +165,10 @@ public final class ConsumeCommand implements Callable<Integer> {
 
     private void copyToStream(OutputStream stream, @Nullable PipeDescriptor pipe)
         throws IOException, InterruptedException {
-      ResultOutput output = pipe == null ? new StreamOutput(stream) : new PipeOutput(stream, pipe);
+      ResultOutput output =
+          isUncommittedPipe()
+              ? new UncommittedOutput(stream)
+              : pipe == null ? new StreamOutput(stream) : new PipeOutput(stream, pipe);
       try (Reader reader = client.openReader();
           StopSignal stopSignal = new StopSignal()) {
         long position = reader.subscription().getPosition();
@@ -142,7 +193,7 @@ public final class ConsumeCommand implements Callable<Integer> {
           }
           state.clearRows(client.commitFirstOffset(firstOffset, state));
         }
-        try (Reader reader = client.openReader();
+        try (Reader reader = client.openReader(state);
             StopSignal stopSignal = new StopSignal();
             ResultFile file = ResultFile.open(state, reader.subscription(), getFormat())) {
           copyResults(reader, file, stopSignal);
@@ -158,9 +209,11 @@ public final class ConsumeCommand implements Callable<Integer> {
               new ResultDirectory(state, getFormat(), outputOptions.getRotationLimits())) {
         Long firstOffset = outputOptions.getFirstOffset();
         if (firstOffset != null) {
-          directory.finishFileBelow(client.commitFirstOffset(firstOffset, state));
+          directory.syncHiddenFile();
+          long lastCommit = client.commitFirstOffset(firstOffset, state);
+          directory.finishFileBelow(Math.min(firstOffset, lastCommit), lastCommit);
         }
-        try (Reader reader = client.openReader();
+        try (Reader reader = client.openReader(state);
             StopSignal stopSignal = new StopSignal()) {
           directory.continueSubscription(reader.subscription());
           copyResults(reader, directory, stopSignal);

@@ -58,6 +58,13 @@ final class OutputOptions {
               + " when an error asks for it.")
   private @Nullable Long firstOffset;
 
+  @Option(
+      names = "--commit-on-read",
+      description =
+          "On a pipe, commit the rows that its reader has read. They are lost if it fails before"
+              + " it stores them. Default: commit nothing on a pipe.")
+  private boolean commitsOnRead;
+
   void validateOptions() {
     if (file != null && directory != null) {
       throw createUsageException("pass either --output or --output-directory");
@@ -99,6 +106,10 @@ final class OutputOptions {
 
   @Nullable Path getDirectory() {
     return directory;
+  }
+
+  boolean commitsOnRead() {
+    return commitsOnRead;
   }
 
   @Nullable Long getFirstOffset() {

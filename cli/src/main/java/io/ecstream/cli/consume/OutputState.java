@@ -41,13 +41,15 @@ import java.util.Set;
  * byte[] the head: the first bytes of the output, with its header and its first offset
  * </pre>
  *
- * A {@link RowBuffer} follows.
+ * An {@link OutputHistory} follows at byte 2304, which earlier releases leave alone, and a {@link
+ * RowBuffer} after that.
  */
 final class OutputState implements Closeable {
   private static final int FORMAT_VERSION = 2;
   private static final int FIELDS_BYTES = RowBuffer.RING_OFFSET;
   private static final int TOKEN_BYTES = 40;
   private static final int MAX_HEAD_BYTES = 2048;
+  private static final int HISTORY_OFFSET = 2304;
   private static final long DELETED_INODE = -1;
 
   final OutputPaths paths;
@@ -60,6 +62,7 @@ final class OutputState implements Closeable {
           .asLong();
   private final long ownerHash;
   private final long storedOwnerHash;
+  private final OutputHistory history;
   private long bootHash;
   private long inode;
   private long committedOffset;
@@ -67,8 +70,10 @@ final class OutputState implements Closeable {
   private long endBytes;
   private long syncedBytes;
   private RowBuffer rowBuffer;
-  private String historyToken;
   private byte[] head;
+
+  /** Whether this run has written the row buffer, and no sync of it has failed. */
+  private boolean isRowBufferIntact;
 
   private OutputState(OutputPaths paths, OutputOwner owner, FileChannel channel)
       throws IOException {
@@ -95,8 +100,10 @@ final class OutputState implements Closeable {
     committedOffset = fields.getLong();
     nextOffset = fields.getLong();
     endBytes = fields.getLong();
+    String historyToken;
     if (version < 2) {
       rowBuffer = new RowBuffer(channel, RowBuffer.NO_OVERFLOW, 0);
+      syncedBytes = isAfterPowerLoss() ? 0 : endBytes;
       historyToken = "";
     } else {
       syncedBytes = fields.getLong();
@@ -108,6 +115,7 @@ final class OutputState implements Closeable {
     }
     head = new byte[Math.clamp(fields.getInt(), 0, MAX_HEAD_BYTES)];
     fields.get(head);
+    history = new OutputHistory(fields.position(HISTORY_OFFSET), historyToken);
   }
 
   /** Opens or creates the state file, and locks it. The state of another owner reads as empty. */
@@ -163,7 +171,18 @@ final class OutputState implements Closeable {
 
   /** Returns a subscriber's token that names at least the results in the output. */
   synchronized String getHistoryToken() {
-    return historyToken;
+    return history.getLastToken();
+  }
+
+  /** Only for the time before the output is opened. Changes are stored with the next fields. */
+  OutputHistory getHistory() {
+    return history;
+  }
+
+  /** Records the token of rows that the output already has. */
+  synchronized void recordToken(String token) throws IOException {
+    history.recordToken(token, hasRows() && history.isEmpty() ? getFirstOffset() : 0);
+    writeFields();
   }
 
   /** Returns the last commit that was recorded. The subscription may have a later one. */
@@ -178,6 +197,11 @@ final class OutputState implements Closeable {
 
   synchronized long getEndBytes() {
     return endBytes;
+  }
+
+  /** No committed row ends after this length. */
+  synchronized long getSyncedBytes() {
+    return syncedBytes;
   }
 
   synchronized boolean hasRows() {
@@ -217,10 +241,18 @@ final class OutputState implements Closeable {
     }
   }
 
-  /** Returns the kept bytes of the output, without those that a power loss may have damaged. */
+  /**
+   * Returns the kept bytes of the output, without those that a power loss or a failed sync may have
+   * damaged. Those are uncommitted.
+   */
   synchronized InputStream openRecentBytes() {
+    try {
+      syncChannel();
+    } catch (IOException _) {
+      // The bytes below syncedBytes are still valid.
+    }
     return rowBuffer.openRange(
-        rowBuffer.getStartBytes(endBytes), isAfterPowerLoss() ? syncedBytes : endBytes);
+        rowBuffer.getStartBytes(endBytes), isRowBufferIntact ? endBytes : syncedBytes);
   }
 
   /**
@@ -238,6 +270,7 @@ final class OutputState implements Closeable {
     RowBuffer newBuffer = rowBuffer.loadOutput(source, length);
     inode = readInode();
     rowBuffer = newBuffer;
+    isRowBufferIntact = true;
     head = newHead;
     bootHash = currentBootHash;
     committedOffset = position;
@@ -265,22 +298,25 @@ final class OutputState implements Closeable {
     rowBuffer.writeBytes(rows.duplicate(), endBytes);
     endBytes += rows.remaining();
     nextOffset = endOffset;
-    historyToken = token;
-    writeFields();
+    recordToken(token);
     if (isFirstWrite) {
-      channel.force(false);
+      syncChannel();
     }
   }
 
   /** Makes the recorded rows survive a power loss. Does not block {@link #recordRows}. */
   void syncRows() throws IOException {
     long length = getEndBytes();
-    channel.force(false);
+    syncChannel();
     synchronized (this) {
+      // Linux reports a failed write to only one of the threads that sync.
+      if (!isRowBufferIntact) {
+        throw new IOException("an earlier sync of %s has failed".formatted(paths.stateFile()));
+      }
       syncedBytes = length;
       writeFields();
     }
-    channel.force(false);
+    syncChannel();
   }
 
   synchronized void recordCommit(long offset) throws IOException {
@@ -317,8 +353,10 @@ final class OutputState implements Closeable {
     fields.putLong(committedOffset).putLong(nextOffset).putLong(endBytes);
     fields.putLong(syncedBytes).putLong(0);
     fields.putLong(rowBuffer.overflowPosition()).putLong(rowBuffer.ringOrigin());
-    fields.put(Arrays.copyOf(historyToken.getBytes(StandardCharsets.US_ASCII), TOKEN_BYTES));
-    fields.putInt(head.length).put(head).flip();
+    fields.put(Arrays.copyOf(getHistoryToken().getBytes(StandardCharsets.US_ASCII), TOKEN_BYTES));
+    fields.putInt(head.length).put(head);
+    history.writeFields(fields.position(HISTORY_OFFSET));
+    fields.flip();
     while (fields.hasRemaining()) {
       channel.write(fields, fields.position());
     }
@@ -326,6 +364,17 @@ final class OutputState implements Closeable {
 
   private void syncFields() throws IOException {
     writeFields();
-    channel.force(false);
+    syncChannel();
+  }
+
+  private void syncChannel() throws IOException {
+    try {
+      channel.force(false);
+    } catch (IOException e) {
+      synchronized (this) {
+        isRowBufferIntact = false;
+      }
+      throw e;
+    }
   }
 }

@@ -19,6 +19,7 @@ final class PipeDescriptor implements Closeable {
   private static final int STDOUT_FILENO = 1;
   private static final int S_IFMT = 0xf000;
   private static final int S_IFIFO = 0x1000;
+  private static final int S_IFSOCK = 0xc000;
   private static final int O_WRONLY = 0x1;
   private static final int O_NONBLOCK = 0x800;
   private static final long FIONREAD = 0x541b;
@@ -50,7 +51,12 @@ final class PipeDescriptor implements Closeable {
   }
 
   static boolean isPipe(Path file) throws IOException {
-    return ((int) Files.getAttribute(file, "unix:mode") & S_IFMT) == S_IFIFO;
+    return readFileType(file) == S_IFIFO;
+  }
+
+  /** Some shells and process libraries connect programs with a socket instead of a pipe. */
+  static boolean isPipeOrSocket(Path file) throws IOException {
+    return isPipe(file) || readFileType(file) == S_IFSOCK;
   }
 
   static PipeDescriptor openPipe(Path file) throws IOException {
@@ -89,6 +95,10 @@ final class PipeDescriptor implements Closeable {
   @Override
   public void close() {
     callFunction(CLOSE, descriptor);
+  }
+
+  private static int readFileType(Path file) throws IOException {
+    return (int) Files.getAttribute(file, "unix:mode") & S_IFMT;
   }
 
   @SuppressWarnings("restricted")

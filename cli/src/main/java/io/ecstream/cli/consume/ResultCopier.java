@@ -83,14 +83,17 @@ final class ResultCopier {
                 : polledBatches.element().getFirstOffset();
         if (output.countRemainingBytes() == 0) {
           finishFile(waits);
-        } else if (commit.isDone()
+        } else if (output.isCommitting()
+            && commit.isDone()
             && System.nanoTime() - commitNanos >= COMMIT_INTERVAL.toNanos()) {
           awaitCommit();
           tryCommitSkip();
           startCommit();
         }
       }
-      finishFile(waits);
+      if (output.isCommitting()) {
+        finishFile(waits);
+      }
     } catch (ClosedPipeException e) {
       try {
         awaitCommit();
@@ -101,7 +104,8 @@ final class ResultCopier {
     } catch (SubscriberFencedException e) {
       throw new IOException(
           "%s. The other reader can repeat the rows that this one has written from offset %d on"
-              .formatted(e.getMessage(), committedOffset));
+              .formatted(e.getMessage(), committedOffset),
+          e);
     }
   }
 

@@ -70,12 +70,10 @@ final class ResultDirectory implements ResultOutput, Closeable {
           "%s has rows that %s does not record, so they may be of another subscription; move the first away, or put its own state file back"
               .formatted(hiddenFile, state.paths.stateFile()));
     }
-    if (hasHiddenFile) {
-      FileSync.syncPath(hiddenFile);
-    }
     if (state.hasRows()
         && state.isFinished()
         && (!hasHiddenFile || Files.size(hiddenFile) == state.getEndBytes())) {
+      state.recordFinish(); // Its sync may have failed in the previous run.
       publishHiddenFile(state.getCommittedOffset());
     }
   }
@@ -84,24 +82,54 @@ final class ResultDirectory implements ResultOutput, Closeable {
    * Publishes the hidden file's rows below {@code offset}, which is committed, and drops the rest.
    */
   void finishFileBelow(long offset) throws IOException {
+    finishFileBelow(offset, offset);
+  }
+
+  /** Like {@link #finishFileBelow(long)}, but the next file starts at {@code nextOffset}. */
+  void finishFileBelow(long offset, long nextOffset) throws IOException {
     if (state.hasRows() && Files.exists(hiddenFile)) {
-      try (FileChannel channel =
-          FileChannel.open(hiddenFile, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-        ResultFileLayout layout =
-            ResultFileLayout.scanFile(
-                Channels.newInputStream(channel), offset, Long.MAX_VALUE, state.getFormat());
+      try (FileChannel channel = openHiddenFile()) {
+        ResultFileLayout layout = scanHiddenFile(channel, offset);
         if (layout.hasRows() && layout.firstOffset() < offset) {
           channel.truncate(layout.committedBytes()).force(false);
         } else {
           Files.delete(hiddenFile);
         }
-      } catch (IllegalArgumentException e) {
-        throw new IllegalArgumentException(
-            "%s is damaged: %s; move it away, and run the command again"
-                .formatted(hiddenFile, e.getMessage()));
       }
     }
-    publishHiddenFile(offset);
+    publishHiddenFile(nextOffset);
+  }
+
+  /** Makes the rows that an earlier run has written durable, so that they may be committed. */
+  void syncHiddenFile() throws IOException {
+    if (state.hasRows() && Files.exists(hiddenFile)) {
+      try (FileChannel channel = openHiddenFile()) {
+        ResultFile.syncUncommittedRows(
+            channel, scanHiddenFile(channel, state.getCommittedOffset()));
+      }
+    }
+  }
+
+  /**
+   * Publishes each row that may be committed, since no run can continue the hidden file.
+   *
+   * @param maxOffset no commit of this directory's reader has exceeded it
+   * @return the end of the published rows
+   */
+  long finishAbandonedFile(long maxOffset) throws IOException {
+    if (state.hasRows()) {
+      if (!Files.exists(hiddenFile) || Files.size(hiddenFile) < state.getSyncedBytes()) {
+        throw RecoveryFile.saveRecentRows(state);
+      }
+      long offset;
+      try (FileChannel channel = openHiddenFile()) {
+        channel.truncate(state.getSyncedBytes());
+        ResultFileLayout layout = scanHiddenFile(channel, Long.MAX_VALUE);
+        offset = layout.hasRows() ? Math.min(maxOffset, layout.nextOffset()) : 0;
+      }
+      finishFileBelow(Math.max(state.getCommittedOffset(), offset));
+    }
+    return state.getCommittedOffset();
   }
 
   /** Verifies that the position of {@code current} follows the directory's rows. Call this once. */
@@ -196,6 +224,21 @@ final class ResultDirectory implements ResultOutput, Closeable {
     if (file != null) {
       file.close();
       file = null;
+    }
+  }
+
+  private FileChannel openHiddenFile() throws IOException {
+    return FileChannel.open(hiddenFile, StandardOpenOption.READ, StandardOpenOption.WRITE);
+  }
+
+  private ResultFileLayout scanHiddenFile(FileChannel channel, long position) throws IOException {
+    try {
+      return ResultFileLayout.scanFile(
+          Channels.newInputStream(channel), position, Long.MAX_VALUE, state.getFormat());
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "%s is damaged: %s; move it away, and run the command again"
+              .formatted(hiddenFile, e.getMessage()));
     }
   }
 

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A killed consumer leaves rows beyond that position. Since an offset always has the same bytes,
  * writes are compared with those rows instead of repeating them, which also detects the file of
- * another cluster. Nothing is modified until they have all matched.
+ * another cluster. No byte changes until they have all matched.
  *
  * <p>This class is the file's only writer. Around each write and before each commit, it verifies
  * that the path names this file and that the file has the expected size. Otherwise it saves a
@@ -95,6 +95,21 @@ final class ResultFile implements ResultOutput, Closeable {
     return subscription.getPosition() - subscription.getSkippedCount();
   }
 
+  /**
+   * Writes the bytes after the committed rows again, and syncs them. After a failed sync, Linux
+   * keeps serving them from its page cache, but no later sync writes them to the disk.
+   *
+   * @throws EOFException if another program shortens the file meanwhile
+   */
+  static void syncUncommittedRows(FileChannel channel, ResultFileLayout layout) throws IOException {
+    long endBytes = channel.size();
+    for (long position = layout.committedBytes(); position < endBytes; ) {
+      long length = Math.min(endBytes - position, RowBuffer.COPY_BUFFER_BYTES);
+      position += channel.write(RowBuffer.readBytes(channel, position, length), position);
+    }
+    channel.force(false);
+  }
+
   @Override
   public synchronized void writeRows(byte[] rows, long nextOffset, String historyToken)
       throws IOException {
@@ -116,6 +131,8 @@ final class ResultFile implements ResultOutput, Closeable {
         throw saveRecentRows();
       }
       verifyOutput();
+    } else {
+      state.recordToken(historyToken);
     }
     writtenOffset = nextOffset;
   }
@@ -182,6 +199,7 @@ final class ResultFile implements ResultOutput, Closeable {
     }
     FileSync.syncPath(state.paths.getDirectory());
     try {
+      syncUncommittedRows(channel, layout);
       state.recordOpening(channel, layout, position);
     } catch (EOFException | NoSuchFileException _) {
       throw saveRecentRows();

@@ -14,6 +14,11 @@ interface ResultOutput {
   /** Throws if another program has changed the output. Called while there are no rows to write. */
   default void verifyOutput() throws IOException {}
 
+  /** If false, {@link #confirmDelivery} is not called, and the position does not advance. */
+  default boolean isCommitting() {
+    return true;
+  }
+
   /** Returns the offset below which every row is delivered, and may be committed. May block. */
   long confirmDelivery() throws IOException;
 

@@ -22,7 +22,7 @@ record RowBuffer(FileChannel channel, long overflowPosition, long ringOrigin) {
   /** A kill or a power loss can leave unrecorded rows in place of this many of the oldest bytes. */
   private static final int OVERWRITE_MARGIN_BYTES = 8 << 20;
 
-  private static final int COPY_BUFFER_BYTES = 1 << 20;
+  static final int COPY_BUFFER_BYTES = 1 << 20;
 
   /** Returns the first position that is kept of an output of {@code endBytes}. */
   long getStartBytes(long endBytes) {

@@ -3,6 +3,7 @@ package io.ecstream.cli.consume;
 import io.ecstream.cli.ControlCharacters;
 import io.ecstream.client.AdminClient;
 import io.ecstream.client.ClientConfig;
+import io.ecstream.client.ClientException;
 import io.ecstream.client.Subscriber;
 import io.ecstream.client.SubscriptionPart;
 import io.ecstream.client.UnknownOutcomeException;
@@ -57,12 +58,23 @@ final class SubscriptionClient {
         shardIndex);
   }
 
-  /** Opens the subscription at its current position. */
+  /** Opens the subscription at its current position, for an output without earlier rows. */
   Reader openReader() throws InterruptedException {
     return retryAfterTimeouts(
         () -> {
           Subscription subscription = fetchAfterFencing();
           return new Reader(openSubscriber(subscription.getPosition(), ""), subscription);
+        });
+  }
+
+  /** Opens it only if the committed rows of {@code state}'s output are of the cluster's history. */
+  Reader openReader(OutputState state) throws InterruptedException {
+    return retryAfterTimeouts(
+        () -> {
+          Subscription subscription = fetchAfterFencing();
+          verifyHistory(state, ResultFile.getCommittedOffset(subscription), subscription);
+          return new Reader(
+              openSubscriber(subscription.getPosition(), state.getHistoryToken()), subscription);
         });
   }
 
@@ -73,32 +85,80 @@ final class SubscriptionClient {
   long commitFirstOffset(long offset, OutputState state) throws InterruptedException {
     Subscription subscription = retryAfterTimeouts(this::fetchAfterFencing);
     long position = subscription.getPosition();
-    long minOffset = ResultFile.getCommittedOffset(subscription);
+    long lastCommit = ResultFile.getCommittedOffset(subscription);
+    long minOffset = retryAfterTimeouts(() -> findSharedOffset(state, lastCommit));
     long resultCount = position + subscription.getLag();
     long writtenOffset = state.isAfterPowerLoss() ? resultCount : state.getNextOffset();
     long maxOffset = Math.clamp(writtenOffset, position, resultCount);
     if (offset < minOffset || offset > maxOffset) {
       throw new IllegalArgumentException(
-          "--first-offset must be %1$d to %2$d, found %3$d: subscription '%4$s' has committed the results below offset %1$d, and this output has received none of its results from offset %2$d on"
-              .formatted(minOffset, maxOffset, offset, subscription.getName()));
-    }
-    if (offset <= position) {
-      return minOffset;
+          "--first-offset must be %1$d to %2$d, found %3$d: subscription '%4$s' has committed the results below offset %5$d, and this output has received none of its results from offset %2$d on"
+              .formatted(minOffset, maxOffset, offset, subscription.getName(), lastCommit));
     }
     return retryAfterTimeouts(
         () -> {
-          try (Subscriber subscriber = openSubscriber(offset, state.getHistoryToken())) {
+          verifyHistory(state, offset, subscription);
+          if (offset <= position) {
+            return lastCommit;
+          }
+          String token = state.getHistoryToken();
+          try (Subscriber subscriber =
+              verifySubscription(Subscriber.open(config, getPart(), offset, token))) {
             subscriber.commit(offset);
             return offset;
           }
         });
   }
 
-  /** A subscriber opens any subscription of its name, and is bound to that one only afterwards. */
-  private Subscriber openSubscriber(long firstOffset, String historyToken)
+  /** Throws unless the output's rows below {@code offset} are of the cluster's history. */
+  private void verifyHistory(OutputState state, long offset, Subscription subscription)
       throws InterruptedException {
-    Subscriber subscriber =
-        Subscriber.open(config, Objects.requireNonNull(part), firstOffset, historyToken);
+    long sharedOffset = findSharedOffset(state, offset);
+    if (sharedOffset == offset) {
+      state.getHistory().removeDiscardedTokens(offset, this::isTokenValid);
+      return;
+    }
+    long lastCommit = ResultFile.getCommittedOffset(subscription);
+    throw new IllegalArgumentException(
+        "%1$s and the cluster have the same history only below offset %2$d, as after the cluster was restored from a backup.%3$s Discard the rows from offset %4$d on from your files, %5$sand pass --first-offset %4$d"
+            .formatted(
+                state.paths.getOutput(),
+                sharedOffset,
+                sharedOffset < lastCommit
+                    ? " Subscription '%s' has committed the results below offset %d, so it cannot deliver those in between."
+                        .formatted(subscription.getName(), lastCommit)
+                    : "",
+                Math.min(sharedOffset, lastCommit),
+                state.paths.isInDirectory() ? "" : "move this one away, "));
+  }
+
+  private long findSharedOffset(OutputState state, long offset) throws InterruptedException {
+    return state.getHistory().findSharedOffset(offset, this::isTokenValid);
+  }
+
+  private boolean isTokenValid(String historyToken) throws InterruptedException {
+    try {
+      Subscriber.open(config, getPart(), fetchSubscription().getPosition(), historyToken).close();
+      return true;
+    } catch (ClientException e) {
+      if (!String.valueOf(e.getMessage()).contains("that history_token names")) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  /** The cluster can advance {@code position} meanwhile, but only past results of other streams. */
+  private Subscriber openSubscriber(long position, String historyToken)
+      throws InterruptedException {
+    return verifySubscription(
+        historyToken.isEmpty()
+            ? Subscriber.seekToOffset(config, getPart(), position)
+            : Subscriber.open(config, getPart(), position, historyToken));
+  }
+
+  /** A subscriber opens any subscription of its name, and is bound to that one only afterwards. */
+  private Subscriber verifySubscription(Subscriber subscriber) throws InterruptedException {
     try {
       fetchSubscription();
       return subscriber;
@@ -106,6 +166,10 @@ final class SubscriptionClient {
       subscriber.close();
       throw e;
     }
+  }
+
+  private SubscriptionPart getPart() {
+    return Objects.requireNonNull(part);
   }
 
   /** The previous reader of a shard cannot change the returned position. */
@@ -132,7 +196,7 @@ final class SubscriptionClient {
     return selectShard(subscription, shardIndex);
   }
 
-  private static Subscription selectShard(Subscription subscription, @Nullable Integer shardIndex) {
+  static Subscription selectShard(Subscription subscription, @Nullable Integer shardIndex) {
     int shardCount = subscription.getShardsCount();
     if (shardIndex == null ? shardCount > 0 : shardIndex < 0 || shardIndex >= shardCount) {
       throw new IllegalArgumentException(

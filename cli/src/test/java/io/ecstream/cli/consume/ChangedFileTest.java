@@ -113,7 +113,33 @@ class ChangedFileTest {
     runWriter(0, output -> writeRows(output, 0, 1));
     applyChange(Change.MOVE);
 
-    assertRowsAreSaved(() -> runWriter(0, _ -> {}), joinRows(0, 1));
+    // The row was never synced, and the cluster sends it again.
+    assertRowsAreSaved(() -> runWriter(0, _ -> {}), HEADER);
+  }
+
+  @Test
+  void keepsTheRowsOfAnEarlierRecoveryAndSavesTheSameRowsOnce() throws IOException {
+    runWriter(0, ChangedFileTest::commitThreeRows);
+    applyChange(Change.DELETE);
+    assertRowsAreSaved(() -> runWriter(3, _ -> {}), joinRows(0, 3));
+    try (OutputState state = OutputState.open(paths, OWNER)) {
+      state.clearRows(3);
+    }
+    runWriter(
+        3,
+        output -> {
+          writeRows(output, 3, 4);
+          commitRows(output);
+        });
+    applyChange(Change.DELETE);
+
+    Path secondFile = directory.resolve(".results.csv.recovered.1");
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> runWriter(4, _ -> {})).hasMessageContaining(secondFile.toString());
+    }
+    assertThat(Files.readString(paths.recoveryFile())).isEqualTo(joinRows(0, 3));
+    assertThat(Files.readString(secondFile)).isEqualTo(joinRows(3, 4));
+    assertThat(directory.toFile().list()).hasSize(3);
   }
 
   @ParameterizedTest

@@ -369,6 +369,62 @@ class ConsumeCommandTest {
   }
 
   @Test
+  void commitsNothingOnAPipeByDefaultAndNeedsAnEnd() throws Exception {
+    produceEvents();
+    try (JavaProcess consume = startPipedCommand("consume", config, "--until-end")) {
+      assertRows(new String(consume.process().getInputStream().readAllBytes(), UTF_8), firstOffset);
+      assertThat(consume.process().waitFor()).isZero();
+    }
+    assertThat(cluster.getPosition("default")).isEqualTo(firstOffset);
+    assertThat(Files.readString(directory.resolve("log"))).contains("nothing is committed");
+
+    try (JavaProcess consume = startPipedCommand("consume", config)) {
+      assertThat(consume.process().waitFor()).isEqualTo(2);
+    }
+    assertThat(Files.readString(directory.resolve("log"))).contains("--commit-on-read");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"divide, true", "divide, false", "delete, true", "fence, true"})
+  void finishesTheHiddenFileThatNoRunCanContinue(String change, boolean isRunning)
+      throws Exception {
+    Path output = Files.createDirectory(directory.resolve("output"));
+    String name = change + "-" + isRunning;
+    runSuccessfully("subscription", "create", config, "--at-end", name);
+    List<Object> arguments =
+        new ArrayList<>(
+            List.of("consume", config, "--subscription=" + name, "--rotate-interval=1h"));
+    arguments.add("--output-directory=" + output);
+    if (change.equals("fence")) {
+      runSuccessfully("subscription", "divide", config, "--shards=1", name);
+      arguments.add("--shard=0");
+    }
+    try (JavaProcess consume =
+        JavaProcess.startCommand(directory.resolve("log"), arguments.toArray())) {
+      produceEvents();
+      await().atMost(TIMEOUT).until(() -> cluster.getPosition(name) == firstOffset + ROW_COUNT);
+      if (!isRunning) {
+        consume.process().destroyForcibly().waitFor();
+      }
+      switch (change) {
+        case "divide" -> runSuccessfully("subscription", "divide", config, "--shards=2", name);
+        case "delete" -> runSuccessfully("subscription", "delete", config, name);
+        default ->
+            Subscriber.openShard(ClientConfigs.create(cluster.getCluster().getConfig()), name, 0)
+                .close();
+      }
+      if (isRunning) {
+        assertThat(consume.process().waitFor()).isOne();
+      } else {
+        assertThat(runForFailure(arguments.toArray())).contains("pass --shard");
+      }
+    }
+
+    assertOffsets(readFinishedRows(output).stream(), firstOffset, firstOffset + ROW_COUNT);
+    assertThat(OutputPaths.forDirectory(output).file()).doesNotExist();
+  }
+
+  @Test
   void namesTheCommittedOffsetWhenThePipeReaderCrashes() throws Exception {
     try (JavaProcess consume = startConsume("-", "--count=" + (firstOffset + 2 * ROW_COUNT))) {
       try (InputStream pipe = openPipe(consume, "-")) {
@@ -406,10 +462,13 @@ class ConsumeCommandTest {
   }
 
   private JavaProcess startConsume(String output, String endOption) throws IOException {
-    List<String> arguments = List.of("consume", config, endOption, "--output", output);
+    return startPipedCommand("consume", config, endOption, "--output", output, "--commit-on-read");
+  }
+
+  private JavaProcess startPipedCommand(String... arguments) throws IOException {
     return new JavaProcess(
         JavaProcess.createProcessBuilder(
-                List.of("-XX:TieredStopAtLevel=1"), Main.class.getName(), arguments)
+                List.of("-XX:TieredStopAtLevel=1"), Main.class.getName(), List.of(arguments))
             .redirectError(directory.resolve("log").toFile())
             .start());
   }

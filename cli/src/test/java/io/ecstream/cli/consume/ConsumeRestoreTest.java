@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.ObjectArrays;
 import io.ecstream.cli.JavaProcess;
 import io.ecstream.cli.SmallCluster;
 import io.ecstream.client.ClientConfig;
@@ -43,7 +44,6 @@ class ConsumeRestoreTest {
   @Test
   void noReaderSkipsOrReplacesResultsAfterARestore(
       @TempDir Path directory, @TempDir Path backupDirectory) throws Exception {
-    Path dataDirectory = small.getCluster().getConfigFile().resolveSibling("data");
     Path output = Files.createDirectory(directory.resolve("output"));
     Path log = directory.resolve("log");
     String config = small.getConfigOption();
@@ -51,17 +51,12 @@ class ConsumeRestoreTest {
     runSuccessfully("subscription", "create", config, "grpc");
     sendEvent("kept");
     runSuccessfully("consume", config, outputOption, "--until-end");
-    small.getCluster().stop();
-    PathUtils.copyDirectory(dataDirectory, backupDirectory);
-    startCluster();
+    copyData(backupDirectory);
     try (JavaProcess consume =
         JavaProcess.startCommand(log, "consume", config, outputOption, "--rotate-bytes=1")) {
       sendEvent("discarded");
       await().atMost(TIMEOUT).until(() -> listFinishedFiles(output).size() == 2);
-      small.getCluster().stop();
-      PathUtils.cleanDirectory(dataDirectory);
-      PathUtils.copyDirectory(backupDirectory, dataDirectory);
-      startCluster();
+      restoreData(backupDirectory);
       sendEvent("new");
 
       assertThat(consume.process().waitFor()).isOne();
@@ -82,7 +77,76 @@ class ConsumeRestoreTest {
     assertThat(readFinishedRows(output)).containsExactly("0,0,0,kept,1,,0.5", "1,1,0,new,1,,0.5");
 
     assertOffsetWithoutTokenIsRefused();
-    assertOffsetAfterAnotherReadersCommitIsAccepted();
+    assertOffsetAfterAnotherReadersCommitIsRefused();
+  }
+
+  @Test
+  @Timeout(600)
+  void aFilteredReaderIsSentToItsLastCommit(@TempDir Path output, @TempDir Path backupDirectory)
+      throws Exception {
+    String config = small.getConfigOption();
+    ClientConfig client = ClientConfigs.create(small.getCluster().getConfig());
+    Object[] consume = {
+      "consume", config, "--subscription=north", "--output-directory=" + output, "--until-end"
+    };
+    runSuccessfully("subscription", "create", config, "--stream=north", "north");
+    sendEvent("north");
+    runSuccessfully(consume);
+    String keptToken = readLastToken(client, 1);
+    copyData(backupDirectory);
+    sendEvent("north");
+    runSuccessfully(consume);
+    restoreData(backupDirectory);
+    sendEvent("south");
+    sendEvent("south");
+    await().atMost(TIMEOUT).until(() -> small.getPosition("north") == 3);
+
+    assertThat(runSuccessfully("subscription", "list", config).output()).contains("last commit: 1");
+    assertThat(runForFailure(ObjectArrays.concat(consume, "--first-offset=3")))
+        .contains("same history only below offset 1", "--first-offset 1");
+    assertThatThrownBy(() -> Subscriber.open(client, "north", 2).close())
+        .hasMessageContaining("discard the stored results from offset 1 on");
+    // This is the token of a reader that has run since before the backup.
+    assertThatThrownBy(() -> Subscriber.open(client, "north", 2, "2" + keptToken.substring(1)))
+        .hasMessageContainingAll("diverge at offset 1", "its last commit, offset 1");
+
+    Files.delete(output.resolve("results-1.csv"));
+    sendEvent("north");
+    runSuccessfully(ObjectArrays.concat(consume, "--first-offset=1"));
+    assertThat(readFinishedRows(output))
+        .map(row -> row.split(",", -1)[0])
+        .containsExactly("0", "3");
+  }
+
+  @Test
+  @Timeout(900) // It starts the cluster four more times.
+  void aFileOfAnotherHistoryBelowThePositionIsRefused(
+      @TempDir Path directory, @TempDir Path olderBackup, @TempDir Path newerBackup)
+      throws Exception {
+    Path file = directory.resolve("results.csv");
+    Object[] consume = {"consume", small.getConfigOption(), "--output=" + file, "--until-end"};
+    sendEvent("a");
+    runSuccessfully(consume);
+    String keptRows = Files.readString(file);
+    copyData(olderBackup);
+    sendEvent("b");
+    runSuccessfully(consume);
+    copyData(newerBackup);
+    restoreData(olderBackup);
+    Files.writeString(file, keptRows);
+    sendEvent("c");
+    runSuccessfully(consume);
+    restoreData(newerBackup);
+    sendEvent("d");
+
+    assertThat(runForFailure(consume))
+        .contains("same history only below offset 1", "cannot deliver", "--first-offset 1");
+    Files.move(file, directory.resolve("archive.csv"));
+    assertThat(runForFailure(ObjectArrays.concat(consume, "--first-offset=2")))
+        .contains("same history only below offset 1");
+    runSuccessfully(ObjectArrays.concat(consume, "--first-offset=1"));
+    runSuccessfully(consume);
+    assertThat(Files.readAllLines(file)).hasSize(2).last().isEqualTo("2,2,0,d,1,,0.5");
   }
 
   /** The subscription {@code grpc} is at offset 0, and offset 1 follows the restore. */
@@ -117,13 +181,38 @@ class ConsumeRestoreTest {
     }
   }
 
-  /** The limit of the check: {@code grpc} has a commit that follows the restore. */
-  private void assertOffsetAfterAnotherReadersCommitIsAccepted() throws Exception {
+  /** {@code grpc} has a commit that follows the restore. */
+  private void assertOffsetAfterAnotherReadersCommitIsRefused() throws Exception {
     sendEvent("skipped");
     ClientConfig config = ClientConfigs.create(small.getCluster().getConfig());
-    try (Subscriber subscriber = Subscriber.open(config, "grpc", 3)) {
-      assertThat(subscriber.getNextOffset()).isEqualTo(3);
+    assertThatThrownBy(() -> Subscriber.open(config, "grpc", 3).close())
+        .hasMessageContaining("no history_token names the results");
+  }
+
+  private static String readLastToken(ClientConfig client, long endOffset) throws Exception {
+    try (Subscriber subscriber = Subscriber.open(client, "default")) {
+      while (subscriber.getNextOffset() < endOffset) {
+        subscriber.poll(TIMEOUT);
+      }
+      return subscriber.getHistoryToken();
     }
+  }
+
+  private void copyData(Path backupDirectory) throws Exception {
+    small.getCluster().stop();
+    PathUtils.copyDirectory(getDataDirectory(), backupDirectory);
+    startCluster();
+  }
+
+  private void restoreData(Path backupDirectory) throws Exception {
+    small.getCluster().stop();
+    PathUtils.cleanDirectory(getDataDirectory());
+    PathUtils.copyDirectory(backupDirectory, getDataDirectory());
+    startCluster();
+  }
+
+  private Path getDataDirectory() {
+    return small.getCluster().getConfigFile().resolveSibling("data");
   }
 
   private void sendEvent(String stream) throws Exception {
