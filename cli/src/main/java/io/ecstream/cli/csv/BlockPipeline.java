@@ -1,5 +1,7 @@
 package io.ecstream.cli.csv;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -30,7 +32,7 @@ public final class BlockPipeline<T> implements AutoCloseable {
           Math.min(MAX_WORKER_THREADS, Runtime.getRuntime().availableProcessors()),
           Thread.ofPlatform().daemon().name("csv-worker-", 0).factory());
   private final Thread readerThread;
-  private @Nullable CompletableFuture<Optional<T>> peekedBlock;
+  private final List<CompletableFuture<Optional<T>>> peekedBlocks = new ArrayList<>();
   private boolean isExhausted;
 
   public <S> BlockPipeline(BlockSource<S> blocks, Function<S, T> converter) {
@@ -47,8 +49,8 @@ public final class BlockPipeline<T> implements AutoCloseable {
     }
     try {
       isExhausted = true;
-      Optional<T> block = (peekedBlock == null ? queue.take() : peekedBlock).join();
-      peekedBlock = null;
+      Optional<T> block =
+          (peekedBlocks.isEmpty() ? queue.take() : peekedBlocks.removeFirst()).join();
       isExhausted = block.isEmpty();
       return block.orElse(null);
     } catch (CompletionException e) {
@@ -58,19 +60,23 @@ public final class BlockPipeline<T> implements AutoCloseable {
 
   /** Returns whether {@link #takeBlock} would return at once, without a failure. */
   boolean hasConvertedBlock() {
-    CompletableFuture<Optional<T>> next = peekedBlock == null ? queue.peek() : peekedBlock;
+    CompletableFuture<Optional<T>> next =
+        peekedBlocks.isEmpty() ? queue.peek() : peekedBlocks.getFirst();
     return next != null && next.state() == Future.State.SUCCESS;
   }
 
-  /** Like {@link #takeBlock}, but consumes nothing, and returns null instead of a failure. */
-  @Nullable T peekBlock() throws InterruptedException {
+  /**
+   * Returns the block after the next {@code index} ones, which this method must have returned. It
+   * consumes nothing, and returns null at the end and instead of a failure.
+   */
+  @Nullable T peekBlock(int index) throws InterruptedException {
     if (isExhausted) {
       return null;
     }
-    if (peekedBlock == null) {
-      peekedBlock = queue.take();
+    if (index == peekedBlocks.size()) {
+      peekedBlocks.add(queue.take());
     }
-    return peekedBlock.exceptionally(_ -> Optional.empty()).join().orElse(null);
+    return peekedBlocks.get(index).exceptionally(_ -> Optional.empty()).join().orElse(null);
   }
 
   private <S> void readBlocks(BlockSource<S> blocks, Function<S, T> converter) {

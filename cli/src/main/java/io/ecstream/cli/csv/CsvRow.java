@@ -159,6 +159,16 @@ public final class CsvRow {
     return false;
   }
 
+  /** Returns whether the field has an E or an e after a digit. */
+  boolean mayHaveExponent(int column) {
+    for (int index = boundaries[column] + 1; index < boundaries[column + 1]; index++) {
+      if ((text[index] == 'e' || text[index] == 'E') && Character.isDigit(text[index - 1])) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns the {@link String#hashCode} of the field without surrounding spaces. */
   int hashField(int column) {
     int start = skipLeadingSpace(text, boundaries[column], boundaries[column + 1]);

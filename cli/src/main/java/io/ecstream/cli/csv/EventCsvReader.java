@@ -364,7 +364,7 @@ public final class EventCsvReader implements Closeable {
 
   /**
    * Ends {@code block} before an uncommitted row that totals the others and is the first of the
-   * file, or the last before its end or an invalid row.
+   * file, or one of the last before its end or an invalid row.
    */
   private ParsedBlock truncateAtFileTotals(
       ParsedBlock block, BlockPipeline<ParsedBlock> laterBlocks) throws InterruptedException {
@@ -374,10 +374,12 @@ public final class EventCsvReader implements Closeable {
       isFirstRowChecked = true;
       totalsRow = sequencer.isCommitted(block, 0) ? Optional.empty() : findLeadingTotalsRow();
     }
-    if (totalsRow.isEmpty()
-        && sumCheck.findTrailingRow().isPresent()
-        && (block.failure() != null || hasNoFurtherEvent(laterBlocks))) {
-      totalsRow = sumCheck.findTrailingRow();
+    for (TotalsRow row : sumCheck.listTrailingCandidates()) {
+      if (totalsRow.isEmpty()
+          && !sequencer.isCommitted(block, row.index())
+          && isInFooter(block, row.index(), laterBlocks)) {
+        totalsRow = Optional.of(row);
+      }
     }
     return totalsRow
         .filter(row -> row.index() < Columns.countEvents(block.events()))
@@ -386,12 +388,21 @@ public final class EventCsvReader implements Closeable {
         .orElse(block);
   }
 
-  private static boolean hasNoFurtherEvent(BlockPipeline<ParsedBlock> laterBlocks)
+  private static boolean isInFooter(
+      ParsedBlock block, int row, BlockPipeline<ParsedBlock> laterBlocks)
       throws InterruptedException {
-    ParsedBlock next = laterBlocks.peekBlock();
-    return next == null
-        || (next.failure() != null
-            && Columns.countEvents(next.events()) == next.emptyRows().cardinality());
+    int rowCount = block.countNonemptyEvents(row);
+    ParsedBlock current = block;
+    for (int index = 0;
+        rowCount <= TotalsSumCheck.MAX_FOOTER_ROW_COUNT && current.failure() == null;
+        index++) {
+      current = laterBlocks.peekBlock(index);
+      if (current == null) {
+        break;
+      }
+      rowCount += current.countNonemptyEvents(0);
+    }
+    return rowCount <= TotalsSumCheck.MAX_FOOTER_ROW_COUNT;
   }
 
   /** Reads the file again, for as long as its first row has the largest value of some column. */

@@ -37,7 +37,7 @@ final class EventParser {
    * @param sums covers the numeric features and the label
    * @param emptyRows the events that are rows of empty values
    * @param emptyIdLinesByRow the events whose field in the id column is empty; their id is 0
-   * @param captionFaultsByRow the events that have a caption of totals
+   * @param faultsByRow the events that are refused unless they are committed
    */
   @SuppressWarnings("ArrayRecordComponent")
   record ParsedBlock(
@@ -51,7 +51,12 @@ final class EventParser {
       TotalsSumCheck.Block sums,
       BitSet emptyRows,
       NavigableMap<Integer, Long> emptyIdLinesByRow,
-      NavigableMap<Integer, CsvException> captionFaultsByRow) {
+      NavigableMap<Integer, CsvException> faultsByRow) {
+
+    int countNonemptyEvents(int firstRow) {
+      return (int)
+          IntStream.range(firstRow, lines.length).filter(row -> !emptyRows.get(row)).count();
+    }
 
     /** Returns the events before {@code row}, which is invalid for {@code cause}. */
     ParsedBlock truncateEvents(int row, CsvException cause) {
@@ -66,7 +71,7 @@ final class EventParser {
           sums,
           emptyRows,
           emptyIdLinesByRow,
-          captionFaultsByRow);
+          faultsByRow);
     }
   }
 
@@ -141,7 +146,7 @@ final class EventParser {
           });
     } catch (CsvException e) {
       // The other fields of a row of totals may be invalid too.
-      failure = collector.captionFaultsByRow.getOrDefault(collector.rowCount, e);
+      failure = collector.faultsByRow.getOrDefault(collector.rowCount, e);
     }
     return new ParsedBlock(
         collector.events.takeColumns(),
@@ -154,7 +159,7 @@ final class EventParser {
         collector.sums,
         collector.emptyRows,
         collector.emptyIdLinesByRow,
-        collector.captionFaultsByRow);
+        collector.faultsByRow);
   }
 
   /** Checks the used columns of {@code row}. */
@@ -180,16 +185,15 @@ final class EventParser {
     private final TotalsSumCheck.Block sums = new TotalsSumCheck.Block(layout.eventId() >= 0);
     private final BitSet emptyRows = new BitSet();
     private final NavigableMap<Integer, Long> emptyIdLinesByRow = new TreeMap<>();
-    private final NavigableMap<Integer, CsvException> captionFaultsByRow = new TreeMap<>();
+    private final NavigableMap<Integer, CsvException> faultsByRow = new TreeMap<>();
     private int rowCount;
     private long minusOneLine;
     private long lastLine;
 
     void addRow(CsvRow row) {
-      CsvException captionFault =
-          options.refusesTotalsRows() ? captions.findFault(row, layout.eventId()) : null;
-      if (captionFault != null) {
-        captionFaultsByRow.put(rowCount, captionFault);
+      CsvException fault = findFault(row);
+      if (fault != null) {
+        faultsByRow.put(rowCount, fault);
       }
       if (layout.eventId() < 0 || !row.isFieldBlank(layout.eventId())) {
         addEvent(row, layout.eventId());
@@ -201,6 +205,15 @@ final class EventParser {
         throw IdParser.createEmptyIdException(header, layout.eventId(), row.getLine());
       }
       emptyIdLinesByRow.put(rowCount - 1, row.getLine());
+    }
+
+    private @Nullable CsvException findFault(CsvRow row) {
+      CsvException fault =
+          options.refusesTotalsRows() ? captions.findFault(row, layout.eventId()) : null;
+      if (fault == null && layout.eventId() >= 0) {
+        fault = IdParser.findFault(row, layout.eventId());
+      }
+      return fault != null ? fault : featureParser.findRoundedCode(row);
     }
 
     private void addEvent(CsvRow row, int idColumn) {

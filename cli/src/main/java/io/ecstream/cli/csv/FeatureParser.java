@@ -16,7 +16,11 @@ final class FeatureParser {
   private final int[] headerIndexes;
   private final int featureCount;
   private final String inputName;
+  private final boolean isPadded;
   private final LabelFeatureCheck labelFeatureCheck;
+
+  /** The indexes in {@link #columns} of the sent job's text columns. */
+  private final int[] textIndexes;
 
   /**
    * Marks the numeric columns of an earlier job that a later one has removed or made text columns.
@@ -36,6 +40,7 @@ final class FeatureParser {
     headerIndexes = header.getColumns(featureColumns.stream().map(FeatureColumn::getName).toList());
     featureCount = job.getFeaturesCount();
     inputName = header.inputName();
+    isPadded = header.isPadded();
     labelFeatureCheck = new LabelFeatureCheck(job);
     acceptsText = new boolean[columns.length];
     isRemoved = new boolean[columns.length];
@@ -45,6 +50,10 @@ final class FeatureParser {
       isRemoved[index] = !sentNames.contains(columns[index].getName());
       acceptsText[index] = hasCategories[headerIndexes[index]] || isRemoved[index];
     }
+    textIndexes =
+        IntStream.range(0, columns.length)
+            .filter(index -> columns[index].isCategorical() && !isRemoved[index])
+            .toArray();
   }
 
   int getFeatureCount() {
@@ -78,11 +87,33 @@ final class FeatureParser {
     labelFeatureCheck.requireFeature(label, features);
   }
 
-  /** Returns whether one of {@code fields}, which follow the header's order, is a category. */
+  /** Returns the fault of the first text column whose code may have lost digits, or null. */
+  @Nullable CsvException findRoundedCode(CsvRow row) {
+    for (int index : textIndexes) {
+      int column = headerIndexes[index];
+      if (IdParser.isRoundedInteger(row, column)
+          && !columns[index].hasCategory(row.getText(column))) {
+        return row.createException(
+            column, "is a code that a spreadsheet has rounded; export the column as text");
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns whether {@code fields}, which are unstripped and follow the header's order, have a
+   * value of a text column. That is a category, or any text unless the line is prose: prose has a
+   * space after a delimiter, and the rows of an unpadded file do not.
+   */
   boolean hasCategory(List<String> fields) {
+    boolean isProse = !isPadded && fields.stream().skip(1).anyMatch(field -> field.startsWith(" "));
     return IntStream.range(0, columns.length)
         .filter(index -> columns[index].isCategorical() && headerIndexes[index] < fields.size())
-        .anyMatch(index -> columns[index].hasCategory(fields.get(headerIndexes[index])));
+        .anyMatch(
+            index -> {
+              String field = fields.get(headerIndexes[index]);
+              return columns[index].hasCategory(field) || (!isProse && !field.isBlank());
+            });
   }
 
   private void encodeText(CsvRow row, int index, double[] features) {

@@ -7,8 +7,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides which fields of an id column are integers, and which are text. */
 public final class IdParser {
-  /** A spreadsheet's form of an integer of 12 or more digits, which has lost the last ones. */
-  private static final Pattern ROUNDED_INTEGER = Pattern.compile("\\d[.,]\\d+E\\+[12]\\d");
+  /**
+   * An integer of 11 or more digits as a float64 prints it, which may have lost the last ones. A
+   * form such as 1e17 is more likely hexadecimal.
+   */
+  private static final Pattern ROUNDED_INTEGER =
+      Pattern.compile("\\h*-?\\d(?:[.,]\\d+[eE]\\+?|[eE]\\+)0?[1-9]\\d\\h*");
 
   private static final String EMPTY_ID_FAULT =
       "is empty, so the row has no event_id; add one, or remove a row of totals or units";
@@ -41,10 +45,24 @@ public final class IdParser {
           digits.length() > 1 && digits.charAt(0) == '0' && Character.isDigit(digits.charAt(1));
       return isZeroPadded || digits.startsWith("+") || digits.startsWith("-0") ? field : null;
     }
-    if (ROUNDED_INTEGER.matcher(digits).matches()) {
-      throw row.createException(
+    return field;
+  }
+
+  /** Returns the fault of an id that unrelated rows can share, and otherwise null. */
+  public static @Nullable CsvException findFault(CsvRow row, int column) {
+    if (isRoundedInteger(row, column)) {
+      return row.createException(
           column, "is an id that a spreadsheet has rounded; export the column as text");
     }
-    return field;
+    return !row.hasDigit(column)
+            && !row.isFieldBlank(column)
+            && FieldValues.isMissingWord(row.getText(column))
+        ? row.createException(
+            column, "means a missing value, so the row has no event_id; give it another id")
+        : null;
+  }
+
+  static boolean isRoundedInteger(CsvRow row, int column) {
+    return row.mayHaveExponent(column) && ROUNDED_INTEGER.matcher(row.viewText(column)).matches();
   }
 }

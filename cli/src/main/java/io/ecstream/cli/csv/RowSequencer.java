@@ -65,15 +65,15 @@ final class RowSequencer {
   }
 
   /**
-   * Ends {@code block} before its first uncommitted row that has no id, has a caption of totals, or
-   * is the subtotal of a named group.
+   * Ends {@code block} before its first uncommitted row that has a missing or rounded id, a rounded
+   * code or a caption of totals, or that totals the rows above it.
    */
   ParsedBlock truncateAtInvalidRow(ParsedBlock block) {
     NavigableMap<Integer, CsvException> faultsByRow = new TreeMap<>();
     for (TotalsRow row : sumCheck.addBlock(block.sums())) {
       faultsByRow.put(row.index(), row.createException(header.inputName()));
     }
-    faultsByRow.putAll(block.captionFaultsByRow());
+    faultsByRow.putAll(block.faultsByRow());
     int firstRow = findFirstUncommittedRow(block);
     Map.Entry<Integer, Long> rowWithoutId = block.emptyIdLinesByRow().ceilingEntry(firstRow);
     if (rowWithoutId != null) {

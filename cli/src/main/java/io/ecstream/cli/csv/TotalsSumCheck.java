@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
  * exceeds the other magnitudes of its column, and equals one of these sums:
  *
  * <ul>
- *   <li>For the first or the last row, the sum of all other rows.
+ *   <li>For the first row, the sum of all other rows.
+ *   <li>For one of the last {@link #MAX_FOOTER_ROW_COUNT} rows, and for any row with such values in
+ *       two columns, the sum of all rows above it, which alone count as other magnitudes.
  *   <li>For a row with a field such as "north Total" in an input without ids, the sum of the
  *       consecutive rows above it that have "north" in one column. A blank field continues such a
  *       group, as in a pivot table. Only the rows above count as other magnitudes.
@@ -25,6 +27,9 @@ public final class TotalsSumCheck {
 
   /** A count in a sparse column often equals the sum of fewer nonzero values by chance. */
   private static final int MIN_SUMMAND_COUNT = 9;
+
+  /** Sums can be followed by averages, minima, maxima and counts. */
+  static final int MAX_FOOTER_ROW_COUNT = 5;
 
   /** A row of totals, at {@code index} of its block. */
   public record TotalsRow(int index, long line, String columnName) {
@@ -90,7 +95,13 @@ public final class TotalsSumCheck {
   private double[] sums;
 
   private @Nullable Row firstRow;
-  private Optional<TotalsRow> trailingRow = Optional.empty();
+  private long rowCount;
+
+  /** The last row that totals the rows above it, of which there are {@link #trailingRowNumber}. */
+  private @Nullable TotalsRow trailingRow;
+
+  private long trailingRowNumber;
+  private List<TotalsRow> blockCandidates = List.of();
 
   /** {@code valueNames} are the columns of the numbers that {@link Block#addRow} receives. */
   public TotalsSumCheck(CsvHeader header, List<String> valueNames) {
@@ -103,30 +114,48 @@ public final class TotalsSumCheck {
     Arrays.fill(groupStartSums, sums);
   }
 
-  /** Takes the next block, and returns its subtotals of named groups. */
+  /** Takes the next block, and returns the rows of totals that later rows do not affect. */
   public List<TotalsRow> addBlock(Block block) {
     List<TotalsRow> subtotalRows = new ArrayList<>();
-    trailingRow = Optional.empty();
+    blockCandidates = new ArrayList<>();
     for (Row row : block.rows) {
       if (row.groupName() != null) {
         findSubtotalRow(row, row.groupName().hashCode()).ifPresent(subtotalRows::add);
       }
-      if (row.index() == block.rows.getLast().index()) {
-        trailingRow =
-            describeFirstMatch(
-                row,
-                listExceedingColumns(row)
-                    .filter(column -> nonzeroCounts[column] >= MIN_SUMMAND_COUNT)
-                    .filter(column -> equalsSum(row.values()[column], sums[column])));
+      int column = findSumColumn(row, 0);
+      if (column >= 0) {
+        trailingRow = new TotalsRow(row.index(), row.line(), valueNames.get(column));
+        trailingRowNumber = rowCount;
+        (findSumColumn(row, column + 1) >= 0 ? subtotalRows : blockCandidates).add(trailingRow);
       }
       addRow(row);
+      rowCount++;
     }
     return subtotalRows;
   }
 
-  /** Returns the last row of the last added block, if it totals all earlier rows. */
+  /** Returns a row among the last ones that were added, if it totals all earlier rows. */
   public Optional<TotalsRow> findTrailingRow() {
-    return trailingRow;
+    return Optional.ofNullable(trailingRow)
+        .filter(_ -> rowCount - trailingRowNumber <= MAX_FOOTER_ROW_COUNT);
+  }
+
+  /** Returns the rows of the last added block that are totals if few rows follow them. */
+  List<TotalsRow> listTrailingCandidates() {
+    return blockCandidates;
+  }
+
+  /** Returns the first column from {@code start} that totals the added rows, or -1. */
+  private int findSumColumn(Row row, int start) {
+    for (int column = start; column < sums.length; column++) {
+      double value = row.values()[column];
+      if (Math.abs(value) > maxMagnitudes[column]
+          && nonzeroCounts[column] >= MIN_SUMMAND_COUNT
+          && equalsSum(value, sums[column])) {
+        return column;
+      }
+    }
+    return -1;
   }
 
   /** Returns the first row, if it totals the later ones that were added. */

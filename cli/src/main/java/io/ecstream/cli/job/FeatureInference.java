@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -131,6 +132,9 @@ final class FeatureInference {
           "note: column '%s' holds dates, which do not recur, and is not a feature; --include overrides this%n",
           name);
     } else if (holdsCategories(column, profile)) {
+      if (!isIncluded && !holdsCodes(name, profile)) {
+        refuseFormattedNumbers(name, profile, counts);
+      }
       countsByTextColumn.put(column, counts);
     } else if (!isIncluded && FeatureScaling.findTimeUnitsPerSecond(profile).isPresent()) {
       // Its values grow without bound, and so would the steps that training takes with them.
@@ -140,6 +144,18 @@ final class FeatureInference {
           FeatureScaling.holdsDateSerials(profile) ? "a spreadsheet's date serial" : "a Unix time");
     } else {
       addNumericColumn(column, profile);
+    }
+  }
+
+  /** As text, each number would get a weight of its own, and their order would be lost. */
+  private static void refuseFormattedNumbers(
+      String name, ColumnProfile profile, CategoryCounts counts) {
+    Optional<String> example = FormattedNumbers.findExample(counts);
+    CsvException textFault = profile.firstTextFault();
+    if (example.isPresent() && textFault != null) {
+      throw new CsvException(
+          "%1$s. The column holds numbers such as '%2$s'; save them without a unit, a currency or a percent sign, or pass --exclude '%3$s', or --hashed '%3$s' if they are codes"
+              .formatted(textFault.getMessage(), example.get(), name));
     }
   }
 

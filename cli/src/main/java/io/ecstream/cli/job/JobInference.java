@@ -328,6 +328,10 @@ final class JobInference {
   private void checkIdAndCaption(CsvRow row, TotalsCaptions captions) {
     if (layout.eventId() >= 0) {
       IdParser.findTextId(row, layout.eventId());
+      CsvException idFault = IdParser.findFault(row, layout.eventId());
+      if (idFault != null) {
+        throw idFault;
+      }
     }
     CsvException fault =
         options.refusesTotalsRows() ? captions.findFault(row, layout.eventId()) : null;

@@ -114,18 +114,31 @@ class TotalsRowTest extends CsvReaderFixture {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 21, 500})
-  void readsAnUncaptionedSubtotal(int blockSize) throws Exception {
+  void refusesTheSumOfOneColumnOnlyAmongTheLastFiveRows(int blockSize) throws Exception {
     job.setMaxRequestEvents(blockSize);
+    String content = "x,y\n" + "1,2\n".repeat(20) + "20,2\n,\n";
 
-    assertThat(readEvents("x,y\n" + "1,2\n".repeat(20) + "20,40\n1,2\n")).hasSize(22);
+    assertRefusal(content + "1,2\n", 22, 20);
+    assertRefusal(content + "1,2\n".repeat(4), 22, 20);
+    assertRefusal(content + "1,2\nExported on 3 May\n", 22, 20);
+    blocks.clear();
+    assertThat(readEvents(content + "1,2\n".repeat(5))).hasSize(27);
   }
 
   @Test
-  void readsTheUncaptionedTotalOfAPipe() throws Exception {
-    String content = "x,y\n" + "1,2\n".repeat(20) + "20,40\n";
-    System.setIn(new ByteArrayInputStream(content.getBytes(UTF_8)));
+  void refusesTheSumsOfTwoColumnsInAnyRow() {
+    assertRefusal("x,y\n" + "1,2\n".repeat(20) + "20,40\n" + "1,2\n".repeat(20), 22, 20);
+  }
 
+  @Test
+  void refusesTheUncaptionedTotalOfAPipeOnlyWithTheSumsOfTwoColumns() throws Exception {
+    String content = "x,y\n" + "1,2\n".repeat(20);
+    System.setIn(new ByteArrayInputStream((content + "20,2\n").getBytes(UTF_8)));
     assertThat(readEvents(STANDARD_INPUT)).hasSize(21);
+
+    System.setIn(new ByteArrayInputStream((content + "20,40\n").getBytes(UTF_8)));
+    assertThatThrownBy(() -> readEvents(STANDARD_INPUT))
+        .hasMessageContainingAll("line 22", "row of totals");
   }
 
   @Test

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The hashed columns and crosses of {@code job init} and {@code run}. */
 class HashInferenceTest {
@@ -41,6 +42,34 @@ class HashInferenceTest {
     assertThat(job.listHashedFeatures()).hasSize(3).allMatch(feature -> feature.keepLatest() == 0);
     assertThat(job.hashing().crosses()).containsExactly(new Cross("a", "b"));
     assertThat(result.errors()).containsPattern("'d' .* few of its values recur");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%d.5%%", "$%d.50", "\"%d,50 \u20ac\"", "%d kg", "(%d)", "-"})
+  void refusesNumbersThatAFormatOrAMarkerMakesText(String format) throws IOException {
+    Path file =
+        writeRows(
+            "x,share",
+            900,
+            row ->
+                row % 7
+                    + ","
+                    + (format.equals("-") && row % 3 == 0
+                        ? row % 100
+                        : format.formatted(row % 100)));
+
+    assertThat(runForFailure("job", "init", file))
+        .contains("column 'share'", "holds numbers such as", "--hashed 'share'");
+    assertThat(inferJob(file, "--hashed=share").listHashedFeatures()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UA%d, 100", "Zone %d, 100", "%d Main St, 100", "N%dAA, 100", "%d months, 3"})
+  void hashesCodesAndAFewFormattedNumbers(String format, int valueCount) throws IOException {
+    assertThat(
+            inferJob(writeRows("a", 900, row -> format.formatted(row % valueCount)))
+                .listHashedFeatures())
+        .hasSize(1);
   }
 
   @Test
