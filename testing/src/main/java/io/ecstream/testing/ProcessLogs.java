@@ -40,7 +40,7 @@ final class ProcessLogs {
             return FileVisitResult.CONTINUE;
           }
 
-          /** Running nodes delete files meanwhile. */
+          // Running nodes delete files meanwhile.
           @Override
           public FileVisitResult visitFileFailed(Path file, IOException failure) {
             return FileVisitResult.CONTINUE;
