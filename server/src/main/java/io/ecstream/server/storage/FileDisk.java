@@ -232,7 +232,12 @@ public final class FileDisk implements Disk, Closeable {
     OpenFile file = openFiles.get(fileName);
     if (file == null) {
       // The first access to a file is its creation or recovery, which no other access overlaps.
-      file = new OpenFile(directory.resolve(fileName), openOptions, this::limitDescriptors);
+      Path path = directory.resolve(fileName);
+      // Also with O_DIRECT, which some file systems accept and ignore.
+      if (Files.size(path) > 0) {
+        PageCache.evictFile(path);
+      }
+      file = new OpenFile(path, openOptions, this::limitDescriptors);
       openFiles.put(fileName, file);
     }
     return file;

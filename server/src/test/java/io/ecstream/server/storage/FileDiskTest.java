@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.files.FileLostException;
+import io.ecstream.files.FileSync;
 import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.storage.RecordLog.StoredRecord;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -43,6 +46,28 @@ final class FileDiskTest {
         assertThat(harness.read(record)).contains(createValue(size, size));
       }
     }
+  }
+
+  /**
+   * They may be those of a failed write-back, which no later sync writes. The reference is dd(1),
+   * because tmpfs cannot evict any page.
+   */
+  @Test
+  void evictsTheCachedPagesOfAnEarlierProcessBeforeItUsesAFile() throws Exception {
+    byte[] content = createValue(1, 1 << 20).toByteArray();
+    Path file = Files.write(directory.resolve("file"), content);
+    Path reference = Files.write(directory.resolve("reference"), content);
+    FileSync.syncPath(reference);
+    Process eviction =
+        new ProcessBuilder("dd", "if=" + reference, "iflag=nocache", "count=0").start();
+    assertThat(eviction.waitFor()).isZero();
+    boolean isEvictionSupported = !isCached(reference);
+
+    try (FileDisk disk = new FileDisk(directory)) {
+      disk.syncFile("file");
+    }
+
+    assertThat(isEvictionSupported && isCached(file)).isFalse();
   }
 
   @Test
@@ -97,6 +122,13 @@ final class FileDiskTest {
           .isInstanceOf(UncheckedIOException.class)
           .hasMessageContaining(directory.toString())
           .hasMessageContaining("another node holds storage.lock");
+    }
+  }
+
+  private static boolean isCached(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file);
+        Arena arena = Arena.ofConfined()) {
+      return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena).isLoaded();
     }
   }
 }
