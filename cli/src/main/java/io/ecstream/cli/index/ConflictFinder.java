@@ -1,8 +1,12 @@
 package io.ecstream.cli.index;
 
 import io.ecstream.cli.index.Conflict.Status;
+import io.ecstream.cli.index.IndexSession.Row;
+import io.ecstream.cli.index.KeyVariant.Kind;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +41,53 @@ final class ConflictFinder {
     this.states = states;
   }
 
+  /**
+   * Returns the conflict of a row of {@code producerId} that precedes its others, or null.
+   *
+   * @param ownEntries those that have the row's own key
+   */
+  @Nullable Conflict findConflict(String producerId, Row row, List<KeyEntry> ownEntries)
+      throws IOException, InterruptedException {
+    if (ownEntries.isEmpty() && row.variants().isEmpty()) {
+      return null;
+    }
+    List<Conflict> conflicts = new ArrayList<>();
+    KeyVariant ownKey =
+        new KeyVariant(Kind.OWN, row.key(), row.fieldsHash(), row.form().columnsHash());
+    addConflicts(producerId, row, ownKey, ownEntries, conflicts);
+    for (KeyVariant variant : row.variants()) {
+      List<KeyEntry> entries = new ArrayList<>();
+      index.keys.findEntries(variant.key(), entries);
+      addConflicts(producerId, row, variant, entries, conflicts);
+    }
+    return conflicts.stream()
+        .reduce((first, second) -> second.precedes(first) ? second : first)
+        .orElse(null);
+  }
+
+  private void addConflicts(
+      String producerId, Row row, KeyVariant key, List<KeyEntry> entries, List<Conflict> conflicts)
+      throws IOException, InterruptedException {
+    for (KeyEntry entry : entries) {
+      Reservation other = index.getReservation(entry.reservation());
+      boolean hasSameFields = entry.fieldsHash() == KeyEntry.truncateHash(key.fieldsHash());
+      int otherColumns = other.form().columnsHash();
+      // The ids of two columns, or 007 and 7, can be those of unrelated events.
+      boolean isUnrelated =
+          !hasSameFields
+              && (key.kind() == Kind.OTHER_SPELLING
+                  || (otherColumns != key.columnsHash() && row.hasKeyOfColumns(otherColumns)));
+      Status status =
+          isUnrelated || other.producerId().equals(producerId) ? null : findStatus(entry);
+      if (status != null) {
+        conflicts.add(
+            new Conflict(status, other.producerId(), entry.row(), hasSameFields, key.kind()));
+      }
+    }
+  }
+
   /** Returns null if {@code entry} does not count. */
-  @Nullable Status findStatus(KeyEntry entry) throws IOException, InterruptedException {
+  private @Nullable Status findStatus(KeyEntry entry) throws IOException, InterruptedException {
     Reservation reservation = index.getReservation(entry.reservation());
     if (entry.row() >= reservation.endRow()) {
       return null;

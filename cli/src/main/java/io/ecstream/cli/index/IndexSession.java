@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +25,28 @@ import org.jspecify.annotations.Nullable;
  * <p>The process may be killed at any point: the cursor in the cluster says which entries count.
  */
 public final class IndexSession implements Closeable {
-  /** A row of the input, at {@code index}. {@code fieldsHash} covers all of its parsed fields. */
-  public record Row(long index, long line, EventKey key, long fieldsHash) {}
+  /**
+   * A row of the input, at {@code index}. {@code fieldsHash} covers all of its parsed fields.
+   *
+   * @param form covers this row and the earlier ones of the same call
+   * @param variants are looked up too, but not stored
+   */
+  public record Row(
+      long index,
+      long line,
+      EventKey key,
+      long fieldsHash,
+      KeyForm form,
+      List<KeyVariant> variants) {
+    public Row(long index, long line, EventKey key, long fieldsHash) {
+      this(index, line, key, fieldsHash, KeyForm.UNKNOWN, List.of());
+    }
+
+    boolean hasKeyOfColumns(int columnsHash) {
+      return form.columnsHash() == columnsHash
+          || variants.stream().anyMatch(variant -> variant.columnsHash() == columnsHash);
+    }
+  }
 
   /** Receives the rows whose keys another input has. */
   public interface ConflictHandler {
@@ -43,8 +64,11 @@ public final class IndexSession implements Closeable {
 
   private volatile boolean isOpened;
 
-  public IndexSession(Path directory, ProducerStates states, String producerId) throws IOException {
-    this.index = new KeyIndex(directory);
+  /** {@code noteListener} receives a message if another process holds the lock for long. */
+  public IndexSession(
+      Path directory, ProducerStates states, String producerId, Consumer<String> noteListener)
+      throws IOException {
+    this.index = new KeyIndex(directory, noteListener);
     this.states = states;
     this.producerId = producerId;
   }
@@ -80,6 +104,11 @@ public final class IndexSession implements Closeable {
         });
   }
 
+  /** Returns the spellings of the indexed ids, as of the last call of another method. */
+  public IdSpellings getIdSpellings() {
+    return index.spellings;
+  }
+
   /** Adds rows from the start of the input, which may turn out to be the committed ones. */
   public void addCommittedRows(List<Row> rows) throws IOException, InterruptedException {
     index.runLocked(
@@ -98,7 +127,14 @@ public final class IndexSession implements Closeable {
         () -> {
           index.storeReservation(
               new Reservation(
-                  number, producerId, progress.token(), 0, 0, progress.rowCount(), true));
+                  number,
+                  producerId,
+                  progress.token(),
+                  0,
+                  0,
+                  progress.rowCount(),
+                  true,
+                  index.getReservation(number).form()));
           number = 0;
         });
   }
@@ -152,27 +188,21 @@ public final class IndexSession implements Closeable {
 
   private void addRows(List<Row> rows, @Nullable ConflictHandler handler)
       throws IOException, InterruptedException {
+    if (!rows.isEmpty()) {
+      index.storeReservation(index.getReservation(number).addForm(rows.getLast().form()));
+    }
     ConflictFinder finder = new ConflictFinder(index, states);
     List<KeyEntry> entries = new ArrayList<>();
     for (Row row : rows) {
       entries.clear();
       index.keys.findEntries(row.key(), entries);
-      int fieldsHash = (int) (row.fieldsHash() >>> Integer.SIZE);
-      boolean isReserved = false;
-      Conflict conflict = null;
-      for (KeyEntry entry : entries) {
-        isReserved |= entry.reservation() == number;
-        String otherId = index.getReservation(entry.reservation()).producerId();
-        Conflict.Status status =
-            handler == null || otherId.equals(producerId) ? null : finder.findStatus(entry);
-        if (status != null && (conflict == null || status.compareTo(conflict.status()) < 0)) {
-          conflict = new Conflict(status, otherId, entry.row(), entry.fieldsHash() == fieldsHash);
-        }
-      }
+      Conflict conflict = handler == null ? null : finder.findConflict(producerId, row, entries);
       if (handler != null && conflict != null) {
         handler.handleConflict(row, conflict);
-      } else if (!isReserved) {
-        index.keys.addEntry(new KeyEntry(row.key(), fieldsHash, number, row.index()));
+      } else if (entries.isEmpty()
+          || entries.stream().noneMatch(entry -> entry.reservation() == number)) {
+        index.keys.addEntry(
+            new KeyEntry(row.key(), KeyEntry.truncateHash(row.fieldsHash()), number, row.index()));
       }
     }
     index.syncKeys();

@@ -17,6 +17,10 @@ record KeyEntry(EventKey key, int fieldsHash, int reservation, long row) {
 
   private static final int ROW_BITS = 40;
 
+  static int truncateHash(long fieldsHash) {
+    return (int) (fieldsHash >>> Integer.SIZE);
+  }
+
   static long readKeyHigh(ByteBuffer entries, int index) {
     return entries.getLong(index * BYTES);
   }

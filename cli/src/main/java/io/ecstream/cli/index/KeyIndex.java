@@ -15,7 +15,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,15 +39,22 @@ final class KeyIndex implements Closeable {
   /** A file lock does not exclude the threads of one process. */
   private static final ReentrantLock PROCESS_LOCK = new ReentrantLock();
 
+  private static final long LOCK_NOTE_DELAY_SECONDS = 10;
+
   final KeyStore keys;
 
   private final Path directory;
+  private final Consumer<String> noteListener;
   private final FileChannel lockChannel;
   private final SharedLogFile reservationLog;
   private final List<Reservation> reservations = new ArrayList<>();
   private final ListMultimap<String, Integer> numbersByProducer = ArrayListMultimap.create();
 
-  KeyIndex(Path directory) throws IOException {
+  /** Those of all reservations, as of the last acquisition of the lock. */
+  IdSpellings spellings = IdSpellings.NONE;
+
+  KeyIndex(Path directory, Consumer<String> noteListener) throws IOException {
+    this.noteListener = noteListener;
     this.directory = directory;
     try {
       FileSync.createDirectories(directory.toAbsolutePath());
@@ -76,7 +87,7 @@ final class KeyIndex implements Closeable {
 
   <T> T callLocked(LockedCall<T> call) throws IOException, InterruptedException {
     PROCESS_LOCK.lockInterruptibly();
-    try (FileLock _ = lockChannel.lock(0, 1, /* shared= */ false)) {
+    try (FileLock _ = acquireLock()) {
       for (byte[] record : reservationLog.readNewRecords()) {
         if (record[0] != Reservation.FORMAT_VERSION) {
           throw createDamageException(directory);
@@ -87,6 +98,26 @@ final class KeyIndex implements Closeable {
       return call.call();
     } finally {
       PROCESS_LOCK.unlock();
+    }
+  }
+
+  /** The holder may be in the middle of a write, so no timeout ends the wait. */
+  private FileLock acquireLock() throws IOException {
+    FileLock lock = lockChannel.tryLock(0, 1, /* shared= */ false);
+    if (lock != null) {
+      return lock;
+    }
+    String note =
+        "note: waiting for another produce, which has locked %s for over %d s. If that process is suspended, resume or end it; 'lslocks' shows its id"
+            .formatted(directory.resolve("lock"), LOCK_NOTE_DELAY_SECONDS);
+    Future<?> noteTask =
+        CompletableFuture.runAsync(
+            () -> noteListener.accept(note),
+            CompletableFuture.delayedExecutor(LOCK_NOTE_DELAY_SECONDS, TimeUnit.SECONDS));
+    try {
+      return lockChannel.lock(0, 1, /* shared= */ false);
+    } finally {
+      noteTask.cancel(/* mayInterruptIfRunning= */ false);
     }
   }
 
@@ -109,7 +140,8 @@ final class KeyIndex implements Closeable {
               .formatted(directory, KeyEntry.MAX_RESERVATION));
     }
     Reservation reservation =
-        new Reservation(number, producerId, token, parent, startRow, Long.MAX_VALUE, false);
+        new Reservation(
+            number, producerId, token, parent, startRow, Long.MAX_VALUE, false, KeyForm.UNKNOWN);
     storeReservation(reservation);
     var _ = lockChannel.lock(number, 1, /* shared= */ false);
     return reservation;
@@ -186,6 +218,7 @@ final class KeyIndex implements Closeable {
   }
 
   private void putReservation(Reservation reservation) {
+    spellings = spellings.addAll(reservation.form().spellings());
     if (reservation.number() > reservations.size()) {
       reservations.add(reservation);
       numbersByProducer.put(reservation.producerId(), reservation.number());

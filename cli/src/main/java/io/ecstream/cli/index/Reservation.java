@@ -3,6 +3,7 @@ package io.ecstream.cli.index;
 import com.google.common.io.ByteArrayDataInput;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
+import com.google.common.primitives.Shorts;
 
 /**
  * The rows of an input whose keys one run of {@code produce} has added to the index.
@@ -20,8 +21,12 @@ record Reservation(
     int parent,
     long startRow,
     long endRow,
-    boolean isSettled) {
+    boolean isSettled,
+    KeyForm form) {
   static final int FORMAT_VERSION = 1;
+
+  /** The size of a record that ends before the key form, without the bytes of its producer id. */
+  private static final int EARLIER_FIXED_BYTES = 36;
 
   /** {@code record} starts with {@link #FORMAT_VERSION}. */
   static Reservation parseRecord(byte[] record) {
@@ -33,7 +38,10 @@ record Reservation(
         input.readInt(),
         input.readLong(),
         input.readLong(),
-        input.readBoolean());
+        input.readBoolean(),
+        record.length > EARLIER_FIXED_BYTES + Shorts.fromBytes(record[5], record[6])
+            ? new KeyForm(input.readInt(), new IdSpellings(input.readLong()))
+            : KeyForm.UNKNOWN);
   }
 
   byte[] encodeRecord() {
@@ -46,12 +54,20 @@ record Reservation(
     output.writeLong(startRow);
     output.writeLong(endRow);
     output.writeBoolean(isSettled);
+    output.writeInt(form.columnsHash());
+    output.writeLong(form.spellings().bits());
     return output.toByteArray();
   }
 
   /** Returns this reservation as settled, without the rows from {@code newEndRow} on. */
   Reservation settleAtRow(long newEndRow) {
     return new Reservation(
-        number, producerId, token, parent, startRow, Math.min(endRow, newEndRow), true);
+        number, producerId, token, parent, startRow, Math.min(endRow, newEndRow), true, form);
+  }
+
+  /** Returns this reservation with further rows, which have {@code added}. */
+  Reservation addForm(KeyForm added) {
+    KeyForm merged = new KeyForm(added.columnsHash(), form.spellings().addAll(added.spellings()));
+    return new Reservation(number, producerId, token, parent, startRow, endRow, isSettled, merged);
   }
 }

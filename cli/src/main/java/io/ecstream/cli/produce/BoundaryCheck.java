@@ -2,16 +2,25 @@ package io.ecstream.cli.produce;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import io.ecstream.cli.index.EventKey;
 import io.ecstream.cli.index.IndexSession;
 import io.ecstream.cli.index.IndexSession.Row;
 import io.ecstream.cli.index.InputProgress;
+import io.ecstream.cli.index.KeyVariant;
 import io.ecstream.cli.produce.BoundaryPages.Boundaries;
 import io.ecstream.client.ClientException;
+import io.ecstream.client.ProducerInspector.CommittedState;
+import io.ecstream.protocol.EventView;
 import io.grpc.Status;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Covers the inputs that the local index lacks: names them, refuses a row that is the first or last
@@ -20,6 +29,13 @@ import java.util.List;
 final class BoundaryCheck {
   /** The first or last row of the input of {@code producerId}. */
   private record Boundary(String producerId, long row) {}
+
+  /**
+   * A row that has the stream and id of {@code boundary}.
+   *
+   * @param otherLabel whether the boundary has a label; null if it is as in the row
+   */
+  private record Match(Row row, Boundary boundary, @Nullable Boolean otherLabel) {}
 
   /** Each takes a call to the cluster. */
   private static final int MAX_NAMED_INPUTS = 5;
@@ -32,6 +48,10 @@ final class BoundaryCheck {
   private final ListMultimap<Long, Boundary> boundariesByKey = ArrayListMultimap.create();
   private final ListMultimap<Long, Boundary> boundariesByFields = ArrayListMultimap.create();
   private final List<String> absentInputs;
+  private final List<Match> matches = new ArrayList<>();
+
+  /** Each boundary that has matched, and whether it did with its label. */
+  private final Set<Map.Entry<Boundary, Boolean>> matchedKeys = new HashSet<>();
 
   BoundaryCheck(InputRegistry registry, IndexSession session, String producerId, PrintWriter errors)
       throws IOException, InterruptedException {
@@ -73,11 +93,62 @@ final class BoundaryCheck {
     }
   }
 
-  /** Throws at a row that is the committed first or last event of an input that the index lacks. */
-  void checkRows(String inputName, List<Row> rows) throws IOException, InterruptedException {
-    for (Row row : rows) {
-      checkRow(inputName, row, boundariesByKey, row.key().high());
-      checkRow(inputName, row, boundariesByFields, row.fieldsHash());
+  /** Throws if an input has committed events that the index lacks. */
+  void requireIndexedInputs(String inputName) throws IOException, InterruptedException {
+    for (String inputId : absentInputs.reversed()) {
+      if (mayBeCommittedElsewhere(new Boundary(inputId, 0))) {
+        throw new IllegalArgumentException(
+            "--skip-committed cannot tell which rows of %s are committed, because the input of producer '%s' is not in this machine's index, as if another machine or release sent it. Nothing was sent. Run produce on that input here to index it, or pass the --index-directory that has it. If no unindexed input shares a row with this one, pass --allow-unindexed-inputs"
+                .formatted(inputName, inputId));
+      }
+    }
+  }
+
+  /** Adds {@code row}, whose event is at {@code index} of {@code events}, to the checked rows. */
+  void addRow(Row row, EventView events, int index) {
+    addMatches(row, boundariesByKey, row.key().high(), null);
+    addMatches(row, boundariesByFields, row.fieldsHash(), null);
+    if (absentInputs.isEmpty()) {
+      return;
+    }
+    for (KeyVariant variant : row.variants()) {
+      if (variant.kind() == KeyVariant.Kind.OTHER_COLUMNS) {
+        addMatches(row, boundariesByKey, variant.key().high(), null);
+      }
+    }
+    boolean otherLabel = Double.isNaN(events.getLabel(index));
+    EventKey relabelled =
+        EventKey.hashFields(
+            events.getStream(index), events.formatId(index), otherLabel ? 0 : Double.NaN);
+    addMatches(row, boundariesByKey, relabelled.high(), otherLabel);
+  }
+
+  void clearRows() {
+    matches.clear();
+    matchedKeys.clear();
+  }
+
+  /**
+   * Throws at an added row that is the committed first or last event of an input that the index
+   * lacks. If only one of them has a label, other rows can still overlap, unless that input has
+   * labels in all rows or in none.
+   */
+  void checkRows(String inputName) throws IOException, InterruptedException {
+    for (Match match : matches) {
+      Boundary boundary = match.boundary();
+      Boolean otherLabel = match.otherLabel();
+      if (mayBeCommittedElsewhere(boundary)
+          && (otherLabel == null || !hasUniformLabels(boundary.producerId(), otherLabel))) {
+        throw new OverlapException(
+            inputName,
+            match.row(),
+            "%s event number %d of producer '%s', whose input is not in this machine's index. To index that input, run produce on it here; to send every row as a new event, pass --producer-id %s"
+                .formatted(
+                    otherLabel == null ? "is" : "has the stream and event_id of",
+                    boundary.row() + 1,
+                    boundary.producerId(),
+                    producerId));
+      }
     }
   }
 
@@ -101,21 +172,30 @@ final class BoundaryCheck {
     }
   }
 
-  private void checkRow(
-      String inputName, Row row, ListMultimap<Long, Boundary> boundariesByHash, long hash)
-      throws IOException, InterruptedException {
-    if (!boundariesByHash.containsKey(hash)) {
-      return;
-    }
-    for (Boundary boundary : boundariesByHash.removeAll(hash)) {
-      if (mayBeCommittedElsewhere(boundary)) {
-        throw new OverlapException(
-            inputName,
-            row,
-            "is event number %d of producer '%s', whose input is not in this machine's index. To index that input, run produce on it here; to send every row as a new event, pass --producer-id %s"
-                .formatted(boundary.row() + 1, boundary.producerId(), producerId));
+  private void addMatches(
+      Row row,
+      ListMultimap<Long, Boundary> boundariesByHash,
+      long hash,
+      @Nullable Boolean otherLabel) {
+    if (boundariesByHash.containsKey(hash)) {
+      for (Boundary boundary : boundariesByHash.get(hash)) {
+        // A key can repeat in an input, and each check calls the cluster.
+        if (matchedKeys.add(Map.entry(boundary, otherLabel == null))) {
+          matches.add(new Match(row, boundary, otherLabel));
+        }
       }
     }
+  }
+
+  private boolean hasUniformLabels(String inputId, boolean hasLabel) throws InterruptedException {
+    CommittedState state = registry.fetchUnlessDeleted(inputId);
+    if (state == null) {
+      return false;
+    }
+    InputCursor cursor = InputCursor.parseCursor(state);
+    return Objects.equals(
+        cursor.labelPresenceHash(),
+        LabelPresenceDigest.hashUniformRows(cursor.getRowCount(), hasLabel));
   }
 
   private boolean mayBeCommittedElsewhere(Boundary boundary)

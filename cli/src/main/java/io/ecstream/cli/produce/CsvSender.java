@@ -1,6 +1,5 @@
 package io.ecstream.cli.produce;
 
-import io.ecstream.cli.csv.CommittedPrefix;
 import io.ecstream.cli.csv.CsvInput;
 import io.ecstream.cli.csv.CsvOptions;
 import io.ecstream.cli.csv.EventCsvReader;
@@ -110,7 +109,7 @@ public final class CsvSender {
     List<InputLayout> layouts = InputLayout.listLayouts(reader.getHeader(), jobs);
     InputLayout currentLayout = layouts.getFirst();
     Optional<Candidate> candidate =
-        new ProducerSelector(registry, matcher, indexDirectory)
+        new ProducerSelector(registry, matcher, indexDirectory, errors)
             .selectProducer(layouts, realPath, producerId);
     if (candidate.isEmpty()) {
       requireNoCommittedRows(registry, matcher, currentLayout, realPath, producerId);
@@ -118,13 +117,24 @@ public final class CsvSender {
       return 0;
     }
     CommittedState state = candidate.get().state();
-    // Earlier columns serve only to compare the committed events.
+    // Earlier columns serve only to compare the values of the committed events.
+    InputLayout sentLayout = candidate.get().layout();
+    boolean comparesValues =
+        !matcher.skipsChangedRows()
+            || (producerId == null && reader.isRegularFile() && !sentLayout.hasIdColumn());
     InputLayout layout =
         state.committedSequence() > 0
-                && (!matcher.skipsChangedRows()
-                    || candidate.get().layout().hasSameFieldColumns(currentLayout))
-            ? candidate.get().layout()
+                && (comparesValues || sentLayout.hasSameFieldColumns(currentLayout))
+            ? sentLayout
             : currentLayout;
+    if (matcher.skipsChangedRows()
+        && producerId == null
+        && state.committedSequence() == 0
+        && !currentLayout.hasIdColumn()) {
+      throw new IllegalArgumentException(
+          "%s is a new input without an id column, so --skip-committed cannot tell which of its rows other inputs have committed. Nothing was sent. Add an id column; or remove any rows that were sent, and omit --skip-committed to send every row"
+              .formatted(reader.getInputName()));
+    }
     Function<KeyCheck, InputRun> createRun =
         keyCheck ->
             new InputRun(
@@ -143,9 +153,17 @@ public final class CsvSender {
     }
     Policy policy =
         producerId != null ? Policy.SEND : matcher.skipsChangedRows() ? Policy.SKIP : Policy.REFUSE;
-    try (IndexSession session = new IndexSession(indexDirectory, registry, state.producerId())) {
+    try (IndexSession session =
+        new IndexSession(indexDirectory, registry, state.producerId(), errors::println)) {
       KeyCheck keyCheck =
-          new OverlapCheck(session, registry, reader.getInputName(), state, policy, errors);
+          new OverlapCheck(
+              session,
+              registry,
+              reader.getInputName(),
+              state,
+              policy,
+              sendOptions.allowsUnindexedInputs,
+              errors);
       return createRun.apply(keyCheck).sendInput(layout);
     }
   }
@@ -159,8 +177,7 @@ public final class CsvSender {
       @Nullable String producerId)
       throws IOException, InterruptedException {
     layout.selectColumns(matcher.reader());
-    InputPosition position =
-        new InputPosition(matcher.reader(), layout, CommittedPrefix.EMPTY, true);
+    InputPosition position = new InputPosition(matcher.reader(), layout, InputCursor.EMPTY, true);
     position.skipToIndex(Long.MAX_VALUE, KeyCheck.NONE);
     Optional<CommittedState> known =
         producerId == null

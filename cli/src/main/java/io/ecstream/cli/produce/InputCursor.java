@@ -10,17 +10,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The producer cursor that describes the first rows of an input, skipped ones included. Big-endian:
  *
  * <pre>
- * int8      format version, 15
+ * int8      format version: 17, or 15 without columnHashes
  * int64     emptyRows.start + 1; 0 stands for the committed sequence
  * int8      emptyRows.hasEvents
  * int64     labelPresenceHash
- * byte[7]   zeros, not read
+ * int8      the number of columnHashes
+ * byte[6]   zeros, not read
  * byte[16]  prefixHash                   format version 1 ends here
  * int64     checksums.sum
  * int64     checksums.weightedSum        format version 3 ends here
@@ -32,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * byte[16]  idsHash
  * int64     the number of skipped rows, which is progress.rowCount - the committed sequence
  * int64     progress.token
+ * repeated  int64 of each of columnHashes
  * repeated  int32 epoch and int64 row of each of epochStarts
  * </pre>
  *
@@ -40,7 +43,8 @@ import org.jspecify.annotations.Nullable;
  * @param textIdHash covers the text ids as they are
  * @param idsHash covers only the streams and ids; {@link #NO_IDS_HASH} without an id column, and in
  *     earlier format versions
- * @param labelPresenceHash {@link LabelPresenceDigest#UNKNOWN_HASH} in earlier format versions
+ * @param labelPresenceHash null in earlier format versions
+ * @param columnHashes see {@link ColumnDigests}; none for an input with ids
  * @param progress in earlier format versions, its token is the start of {@code prefixHash}
  */
 record InputCursor(
@@ -50,7 +54,8 @@ record InputCursor(
     @Nullable ColumnState columns,
     ByteString textIdHash,
     ByteString idsHash,
-    long labelPresenceHash,
+    @Nullable Long labelPresenceHash,
+    List<Long> columnHashes,
     InputProgress progress,
     List<EpochStart> epochStarts,
     boolean hasEarlierFormat) {
@@ -71,8 +76,10 @@ record InputCursor(
   static final ByteString NO_IDS_HASH = ByteString.copyFrom(new byte[PrefixDigest.HASH_BYTES]);
 
   private static final int FORMAT_VERSION = 15;
+  private static final int VERSION_WITH_COLUMN_HASHES = 17;
   private static final int FIRST_VERSION_WITH_EMPTY_ROWS = 9;
   private static final int LABEL_PRESENCE_OFFSET = 10;
+  private static final int COLUMN_COUNT_OFFSET = 18;
   private static final int PREFIX_HASH_OFFSET = 25;
   private static final int CHECKSUMS_OFFSET = PREFIX_HASH_OFFSET + PrefixDigest.HASH_BYTES;
   private static final int COLUMNS_OFFSET = CHECKSUMS_OFFSET + 2 * Long.BYTES;
@@ -86,7 +93,11 @@ record InputCursor(
       Map.of(1, CHECKSUMS_OFFSET, 3, COLUMNS_OFFSET, 6, TEXT_ID_HASH_OFFSET, 9, IDS_HASH_OFFSET);
 
   static final int MAX_EPOCH_STARTS =
-      (Producer.MAX_CURSOR_BYTES - EPOCHS_OFFSET) / EPOCH_START_BYTES;
+      (Producer.MAX_CURSOR_BYTES - EPOCHS_OFFSET - ColumnDigests.MAX_HASH_COUNT * Long.BYTES)
+          / EPOCH_START_BYTES;
+
+  /** The cursor of a producer id without events. */
+  static final InputCursor EMPTY = parseCursor(new CommittedState("", 0, ByteString.EMPTY));
 
   /** Throws {@link CursorVersionException} if the cursor of {@code state} has another format. */
   static InputCursor parseCursor(CommittedState state) {
@@ -100,15 +111,22 @@ record InputCursor(
           null,
           cursor,
           NO_IDS_HASH,
-          LabelPresenceDigest.UNKNOWN_HASH,
+          null,
+          List.of(),
           new InputProgress(sequence, 0),
           List.of(),
           false);
     }
     ByteBuffer fields = cursor.asReadOnlyByteBuffer().slice();
     int version = fields.get();
-    if (version == FORMAT_VERSION
-        ? cursor.size() < EPOCHS_OFFSET || (cursor.size() - EPOCHS_OFFSET) % EPOCH_START_BYTES != 0
+    boolean hasCurrentFormat = version == FORMAT_VERSION || version == VERSION_WITH_COLUMN_HASHES;
+    int columnCount =
+        version == VERSION_WITH_COLUMN_HASHES && cursor.size() >= EPOCHS_OFFSET
+            ? Byte.toUnsignedInt(fields.get(COLUMN_COUNT_OFFSET))
+            : 0;
+    int epochBytes = cursor.size() - EPOCHS_OFFSET - columnCount * Long.BYTES;
+    if (hasCurrentFormat
+        ? epochBytes < 0 || epochBytes % EPOCH_START_BYTES != 0
         : EARLIER_SIZES_BY_VERSION.getOrDefault(version, 0) != cursor.size()) {
       throw new CursorVersionException(state);
     }
@@ -130,6 +148,7 @@ record InputCursor(
         fields.hasRemaining()
             ? new InputProgress(sequence + fields.getLong(), fields.getLong())
             : new InputProgress(sequence, fields.getLong(PREFIX_HASH_OFFSET));
+    List<Long> columnHashes = Stream.generate(fields::getLong).limit(columnCount).toList();
     List<EpochStart> epochStarts = new ArrayList<>();
     while (fields.hasRemaining()) {
       epochStarts.add(new EpochStart(fields.getInt(), fields.getLong()));
@@ -144,12 +163,11 @@ record InputCursor(
         columns,
         textIdHash,
         idsHash,
-        version == FORMAT_VERSION
-            ? fields.getLong(LABEL_PRESENCE_OFFSET)
-            : LabelPresenceDigest.UNKNOWN_HASH,
+        hasCurrentFormat ? fields.getLong(LABEL_PRESENCE_OFFSET) : null,
+        columnHashes,
         progress,
         epochStarts,
-        version != FORMAT_VERSION);
+        !hasCurrentFormat);
   }
 
   /** Returns the current format, for a producer id at {@code sequence}. No field may be absent. */
@@ -157,11 +175,15 @@ record InputCursor(
     EventChecksums sums = Objects.requireNonNull(checksums);
     ColumnState state = Objects.requireNonNull(columns);
     ByteBuffer bytes =
-        ByteBuffer.allocate(EPOCHS_OFFSET + epochStarts.size() * EPOCH_START_BYTES)
-            .put((byte) FORMAT_VERSION)
+        ByteBuffer.allocate(
+                EPOCHS_OFFSET
+                    + columnHashes.size() * Long.BYTES
+                    + epochStarts.size() * EPOCH_START_BYTES)
+            .put((byte) (columnHashes.isEmpty() ? FORMAT_VERSION : VERSION_WITH_COLUMN_HASHES))
             .putLong(emptyRows.start() + 1)
             .put((byte) (emptyRows.hasEvents() ? 1 : 0))
-            .putLong(labelPresenceHash)
+            .putLong(Objects.requireNonNull(labelPresenceHash))
+            .put((byte) columnHashes.size())
             .position(PREFIX_HASH_OFFSET)
             .put(prefixHash.toByteArray())
             .putLong(sums.sum())
@@ -174,6 +196,7 @@ record InputCursor(
             .put(idsHash.toByteArray())
             .putLong(progress.rowCount() - sequence)
             .putLong(progress.token());
+    columnHashes.forEach(bytes::putLong);
     epochStarts.forEach(start -> bytes.putInt(start.epoch()).putLong(start.row()));
     return ByteString.copyFrom(bytes.flip());
   }

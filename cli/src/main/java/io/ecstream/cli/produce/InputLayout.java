@@ -11,8 +11,13 @@ import io.ecstream.cli.csv.IdParser;
 import io.ecstream.cli.csv.InputFeatures;
 import io.ecstream.cli.csv.InputSource;
 import io.ecstream.cli.csv.JobSelection;
+import io.ecstream.cli.csv.RowIdentity;
+import io.ecstream.cli.csv.RowIdentityParser;
 import io.ecstream.cli.produce.AddedFeatureDigest.AddedFeature;
+import io.ecstream.client.Event;
+import io.ecstream.client.EventColumnsBuilder;
 import io.ecstream.config.JobDescriptions;
+import io.ecstream.config.fields.FieldNames;
 import io.ecstream.core.model.FeatureMapping;
 import io.ecstream.core.model.InputColumns;
 import io.ecstream.core.numeric.LittleEndian;
@@ -27,7 +32,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +63,13 @@ final class InputLayout {
   private final CsvHeader header;
   private final FeatureMapping sentMapping;
   private final FeatureMapping hashedMapping;
+  private final JobDescription hashedJob;
+
+  /** The result of {@link #listLayouts} that has this layout. */
+  private List<InputLayout> inputLayouts = List.of(this);
+
+  private List<InputLayout> otherLayouts = List.of();
+  private @Nullable EventLayout fieldColumns;
 
   /** {@code jobs} has one job for each list of column names that the cluster has had, in order. */
   private InputLayout(CsvHeader header, List<JobDescription> jobs) {
@@ -62,7 +78,8 @@ final class InputLayout {
     sentJob = matches.getLast();
     parsedJob = InputFeatures.mergeFeatures(matches);
     sentMapping = InputFeatures.mapFeatures(parsedJob, sentJob);
-    hashedMapping = InputFeatures.mapFeatures(parsedJob, matches.getFirst());
+    hashedJob = matches.getFirst();
+    hashedMapping = InputFeatures.mapFeatures(parsedJob, hashedJob);
     epochs = matches.stream().map(job -> Math.toIntExact(job.getFeaturesEpoch())).toList();
     Set<Integer> knownIndexes = new HashSet<>();
     for (JobDescription job : matches) {
@@ -125,7 +142,71 @@ final class InputLayout {
         // The input is invalid under these names, so it was not sent with them.
       }
     }
+    for (InputLayout layout : layouts) {
+      List<InputLayout> others = new ArrayList<>();
+      for (InputLayout other : layouts) {
+        if (!other.hasSameFieldColumns(layout)
+            && others.stream().noneMatch(other::hasSameFieldColumns)) {
+          others.add(other);
+        }
+      }
+      layout.inputLayouts = layouts;
+      layout.otherLayouts = others;
+    }
     return layouts;
+  }
+
+  /** Returns one layout for each other set of stream, id and label columns that the input has. */
+  List<InputLayout> getOtherLayouts() {
+    return otherLayouts;
+  }
+
+  /** Returns this layout or one of {@link #getOtherLayouts}: that with the columns of the job. */
+  InputLayout getCurrentLayout() {
+    return findEquivalentLayout(inputLayouts.getFirst());
+  }
+
+  /** Like {@link #getCurrentLayout}, but prefers the column names of {@code cursor}. */
+  InputLayout findSentLayout(InputCursor cursor) {
+    InputCursor.ColumnState columns = cursor.columns();
+    return findEquivalentLayout(
+        inputLayouts.stream()
+            .filter(layout -> columns != null && columns.namesHash() == layout.hashColumnNames())
+            .findFirst()
+            .orElse(inputLayouts.getFirst()));
+  }
+
+  private InputLayout findEquivalentLayout(InputLayout layout) {
+    return otherLayouts.stream().filter(layout::hasSameFieldColumns).findFirst().orElse(this);
+  }
+
+  /**
+   * Makes {@code reader} return the keys under the other layouts, and the hashes of {@code
+   * comparedColumns}.
+   */
+  void selectIdentities(EventCsvReader reader, int[] comparedColumns) {
+    if (comparedColumns.length > 0 || !otherLayouts.isEmpty()) {
+      List<EventLayout> layouts = otherLayouts.stream().map(InputLayout::findFieldColumns).toList();
+      reader.setIdentityParser(new RowIdentityParser(comparedColumns, layouts)::parseRow);
+    }
+  }
+
+  /**
+   * Returns the columns whose values the hashed events do not determine. That includes a column of
+   * categories, since all unknown ones give the same features.
+   */
+  int[] listUnhashedColumns() {
+    EventLayout fields = findFieldColumns();
+    Set<Integer> hashedColumns =
+        Stream.concat(
+                Stream.of(fields.stream(), fields.eventId(), fields.label(), fields.sampleWeight()),
+                hashedJob.getFeaturesList().stream()
+                    .filter(feature -> feature.getIsHashed() || !JobDescriptions.isText(feature))
+                    .map(feature -> header.findColumn(JobDescriptions.getColumnName(feature))))
+            .collect(Collectors.toSet());
+    return IntStream.range(0, header.names().size())
+        .filter(column -> !hashedColumns.contains(column))
+        .toArray();
   }
 
   /**
@@ -151,8 +232,34 @@ final class InputLayout {
     return findFieldColumns().eventId() >= 0;
   }
 
+  boolean hasLabelColumn() {
+    return findFieldColumns().label() >= 0;
+  }
+
+  boolean hasSameIdColumn(InputLayout other) {
+    return findFieldColumns().eventId() == other.findFieldColumns().eventId();
+  }
+
+  /** Returns whether {@code other} reads the stream and the id from the same columns. */
+  boolean hasSameKeyColumns(InputLayout other) {
+    return hasSameIdColumn(other)
+        && findFieldColumns().stream() == other.findFieldColumns().stream();
+  }
+
+  /** Returns the hash of the names of the stream and id columns; an absent column has none. */
+  int hashKeyColumns() {
+    EventLayout fields = findFieldColumns();
+    return IntStream.of(fields.stream(), fields.eventId())
+        .mapToObj(column -> column < 0 ? "" : FieldNames.normalizeName(header.names().get(column)))
+        .collect(Collectors.joining("\n"))
+        .hashCode();
+  }
+
   private EventLayout findFieldColumns() {
-    return EventLayout.findColumns(header, JobDescriptions.getColumns(parsedJob));
+    if (fieldColumns == null) {
+      fieldColumns = EventLayout.findColumns(header, JobDescriptions.getColumns(parsedJob));
+    }
+    return fieldColumns;
   }
 
   String describeFieldColumns() {
@@ -174,13 +281,10 @@ final class InputLayout {
         || (columns.hashedEpoch() == epochs.getFirst() && epochs.contains(columns.sentEpoch()));
   }
 
-  /** Returns whether {@code cursor} has a hash of the ids from these columns. */
+  /** Returns whether {@code cursor} has a hash of the ids, and the input has ids. */
   boolean canCompareIds(InputCursor cursor) {
-    InputCursor.ColumnState columns = cursor.columns();
-    return hasIdColumn()
-        && !cursor.idsHash().equals(InputCursor.NO_IDS_HASH)
-        && columns != null
-        && columns.namesHash() == hashColumnNames();
+    return !cursor.idsHash().equals(InputCursor.NO_IDS_HASH)
+        && inputLayouts.stream().anyMatch(InputLayout::hasIdColumn);
   }
 
   EventColumns selectSentColumns(EventColumns events) {
@@ -190,6 +294,29 @@ final class InputLayout {
   EventColumns selectHashedColumns(EventColumns events) {
     EventColumns mapped = mapFeatures(events, hashedMapping);
     return mapped.getTextIds().isEmpty() ? mapped : convertIntegerIds(mapped);
+  }
+
+  /**
+   * Like {@link #selectHashedColumns}, with the streams and ids under the other layout at {@code
+   * layoutIndex}. A row without an id has its index, which counts from {@code firstIndex}.
+   */
+  EventColumns selectOtherKeys(
+      EventColumns events, List<RowIdentity> rows, int layoutIndex, long firstIndex) {
+    EventColumnsBuilder builder = new EventColumnsBuilder();
+    for (int row = 0; row < rows.size(); row++) {
+      RowIdentity.KeyFields key = rows.get(row).otherKeys().get(layoutIndex);
+      String id = Objects.requireNonNullElse(key.eventId(), Long.toString(firstIndex + row));
+      builder.addEvent(Event.createUnlabelled(key.stream(), id));
+    }
+    EventColumns keys = builder.takeColumns();
+    return selectHashedColumns(
+        events.toBuilder()
+            .setStreamLengths(keys.getStreamLengths())
+            .setStreamNames(keys.getStreamNames())
+            .setEventIds(keys.getEventIds())
+            .setTextIdLengths(keys.getTextIdLengths())
+            .setTextIds(keys.getTextIds())
+            .build());
   }
 
   /** Replaces each text id such as 007 with its integer, as stored cursors and ids hash it. */

@@ -76,6 +76,16 @@ record InputMatcher(EventCsvReader reader, boolean skipsChangedRows, boolean isN
         : candidate;
   }
 
+  /** Throws if a file has the ids of a candidate in another spelling, and so other keys. */
+  void requireSameIdSpelling(List<Candidate> candidates) throws IOException, InterruptedException {
+    Optional<Candidate> candidate = findLongestPrefix(candidates, InputPosition::hasRespelledIds);
+    if (candidate.isPresent()) {
+      throw new IllegalArgumentException(
+          "%s starts with the ids that producer '%s' has committed, but an event_id is spelled differently, such as 7 for 007, so its committed rows would be sent again. Nothing was sent. Save the ids as text, as they were sent. To send all of it as new events, pass an unused --producer-id"
+              .formatted(reader.getInputName(), candidate.get().state().producerId()));
+    }
+  }
+
   /** Throws if rows would be skipped by the count of one of several producer ids. */
   void requireSingleProducer(List<Candidate> candidates) {
     List<CommittedState> states = candidates.stream().map(Candidate::state).distinct().toList();
@@ -132,6 +142,10 @@ record InputMatcher(EventCsvReader reader, boolean skipsChangedRows, boolean isN
       difference =
           "%s, and the cursor of an earlier release does not show whether rows were inserted, removed or moved, or have gained a label. Nothing was sent. To send only the rows that are not committed, run produce here on the input as it was sent, and then on this one, as a regular file, with --skip-committed. If only values were corrected, pass --skip-committed --producer-id %s"
               .formatted(describeDifference(position, state), state.producerId());
+    } else if (!isNamed && !hasSameRows(position, cursor)) {
+      difference =
+          "%s, and no ids show that they are the same rows. Nothing was sent. If it is the same input with corrected values and no row inserted, removed or moved, pass --skip-committed --producer-id %s to send only the later events"
+              .formatted(describeDifference(position, state), state.producerId());
     } else if (skipsChangedRows) {
       return false;
     } else {
@@ -143,6 +157,12 @@ record InputMatcher(EventCsvReader reader, boolean skipsChangedRows, boolean isN
         "%s does not start with the %d events that producer '%s' has committed: %s. To send all of it as new events, such as a new file at the same path or the late labels of sent events, pass an unused --producer-id"
             .formatted(
                 reader.getInputName(), cursor.getRowCount(), state.producerId(), difference));
+  }
+
+  /** Returns whether the ids or all values show that the taken rows are those of {@code cursor}. */
+  private static boolean hasSameRows(InputPosition position, InputCursor cursor) {
+    return position.matchesIds(cursor)
+        || (position.matchesValues(cursor) && position.listChangedColumns(cursor).isEmpty());
   }
 
   /** Returns whether rows with ids have changed, and the cursor has no hash of the ids alone. */
@@ -160,8 +180,7 @@ record InputMatcher(EventCsvReader reader, boolean skipsChangedRows, boolean isN
             .toList()) {
       InputCursor cursor = candidate.parseCursor();
       try (EventCsvReader secondReader = candidate.layout().reopenReader(reader)) {
-        InputPosition position =
-            new InputPosition(secondReader, candidate.layout(), cursor.getPrefix(), true);
+        InputPosition position = new InputPosition(secondReader, candidate.layout(), cursor, true);
         if (position.skipToIndex(cursor.getRowCount(), KeyCheck.NONE)
             && matches.test(position, cursor)) {
           return Optional.of(candidate);
@@ -178,6 +197,14 @@ record InputMatcher(EventCsvReader reader, boolean skipsChangedRows, boolean isN
     InputCursor cursor = InputCursor.parseCursor(state);
     if (!position.layout.hasColumnsOf(cursor)) {
       return "they were read from other feature columns, so they cannot be compared";
+    }
+    List<String> changedColumns = position.listChangedColumns(cursor);
+    if (position.matchesValues(cursor) && !changedColumns.isEmpty()) {
+      return "their events are equal, but not the values in the column '%s'"
+          .formatted(String.join("' or '", changedColumns));
+    }
+    if (position.matchesValues(cursor) && position.matchesIdSpelling(cursor)) {
+      return "they were read without the job's current label column";
     }
     if (position.matchesValues(cursor)) {
       return cursor.textIdHash().isEmpty()
@@ -199,7 +226,7 @@ record InputMatcher(EventCsvReader reader, boolean skipsChangedRows, boolean isN
       return description;
     }
     try (EventCsvReader secondReader = layout.reopenReader(reader)) {
-      InputPosition position = new InputPosition(secondReader, layout, cursor.getPrefix(), true);
+      InputPosition position = new InputPosition(secondReader, layout, cursor, true);
       if (!position.skipToIndex(eventIndex, KeyCheck.NONE) || position.loadEvents() == 0) {
         return description;
       }

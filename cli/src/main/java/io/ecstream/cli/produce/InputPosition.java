@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.ecstream.cli.csv.CommittedPrefix;
 import io.ecstream.cli.csv.CsvException;
 import io.ecstream.cli.csv.EventCsvReader;
+import io.ecstream.cli.csv.RowIdentity;
 import io.ecstream.cli.index.InputProgress;
 import io.ecstream.cli.produce.InputCursor.ColumnState;
 import io.ecstream.cli.produce.InputCursor.EmptyRows;
@@ -12,6 +13,7 @@ import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -22,18 +24,25 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes events from a CSV, and compares those taken so far with an {@link InputCursor}. */
 final class InputPosition {
-  /** Receives consecutive events, the first of which has {@code firstIndex}. */
+  /**
+   * Receives consecutive events, the first of which has {@code firstIndex}. {@code identities} has
+   * one per event, or none if the reader parses none.
+   */
   interface BlockVisitor {
-    void visitBlock(EventColumns events, long firstIndex, IntToLongFunction lines)
+    void visitBlock(
+        EventColumns events, List<RowIdentity> identities, long firstIndex, IntToLongFunction lines)
         throws IOException, InterruptedException;
   }
 
   @SuppressWarnings("ArrayRecordComponent")
-  private record Block(EventColumns events, long[] lines) {}
+  private record Block(EventColumns events, long[] lines, List<RowIdentity> identities) {}
 
   /** The events of a file up to this size are parsed only once. */
   private static final long MAX_READ_AHEAD_BYTES =
       Math.min(512 << 20, Runtime.getRuntime().maxMemory() / 8);
+
+  /** The approximate heap size of a {@link RowIdentity}, and of each of its keys. */
+  private static final long IDENTITY_BYTES = 160;
 
   /** Bounds the heap for a pipe, and the delay of the first of the requests that share a sync. */
   private static final int MAX_ARRIVED_BLOCKS = 32;
@@ -45,25 +54,37 @@ final class InputPosition {
   private final PrefixDigest digest = new PrefixDigest();
   private final AddedFeatureDigest addedDigest;
   private final TextIdDigest textIdDigest = new TextIdDigest();
-  private final LabelPresenceDigest labelPresence = new LabelPresenceDigest();
+  private final KeyDigests keyDigests;
+  private final ColumnDigests columnDigests;
   private final boolean acceptsUnterminatedLine;
   private EventChecksums checksums = EventChecksums.EMPTY;
   private @Nullable EventColumns untakenEvents;
   private final Queue<Block> laterBlocks = new ArrayDeque<>();
   private long[] loadedLines = {};
+  private List<RowIdentity> loadedIdentities = List.of();
   private long loadedIndex;
   private @Nullable Boolean mayInputGrow;
 
   /** Whether a taken event has a text id that denotes an integer, such as 007. */
   private boolean hasIntegerTextIds;
 
+  /** {@code cursor} describes the rows that an earlier run has sent. */
   InputPosition(
       EventCsvReader reader,
       InputLayout layout,
-      CommittedPrefix prefix,
+      InputCursor cursor,
       boolean acceptsUnterminatedLine) {
+    prefix = cursor.getPrefix();
     reader.setCommittedPrefix(prefix);
-    this.prefix = prefix;
+    int[] comparedColumns =
+        layout.hasIdColumn() && cursor.columnHashes().isEmpty()
+            ? new int[0]
+            : layout.listUnhashedColumns();
+    layout.selectIdentities(reader, comparedColumns);
+    columnDigests =
+        new ColumnDigests(
+            Arrays.stream(comparedColumns).mapToObj(reader.getHeader().names()::get).toList());
+    keyDigests = new KeyDigests(layout, digest);
     this.layout = layout;
     this.reader = reader;
     this.acceptsUnterminatedLine = acceptsUnterminatedLine;
@@ -72,6 +93,11 @@ final class InputPosition {
 
   long getEventCount() {
     return digest.getEventCount();
+  }
+
+  /** At the end of the input, returns its last event's line if no line break follows, or else 0. */
+  long getUnterminatedLine() {
+    return reader.getUnterminatedLine();
   }
 
   /** Returns whether a valid or invalid row follows the taken events. */
@@ -92,6 +118,7 @@ final class InputPosition {
       }
       untakenEvents = block.events();
       loadedLines = block.lines();
+      loadedIdentities = block.identities();
       loadedIndex = getEventCount();
     }
     return Columns.countEvents(untakenEvents);
@@ -132,7 +159,7 @@ final class InputPosition {
       if (loadedCount == 0) {
         return;
       }
-      visitor.visitBlock(peekEvents(loadedCount), getEventCount(), this::getLine);
+      visitLoadedEvents(loadedCount, visitor);
       long index = getEventCount() + loadEvents();
       for (long byteCount = 0; byteCount < MAX_READ_AHEAD_BYTES; ) {
         Block block = readBlock(reader);
@@ -140,11 +167,12 @@ final class InputPosition {
           return;
         }
         laterBlocks.add(block);
-        byteCount += block.events().getSerializedSize();
+        byteCount += block.events().getSerializedSize() + estimateBytes(block.identities());
         index = visitSendableEvents(reader, block, index, visitor);
       }
       try (EventCsvReader secondReader = layout.reopenReader(reader)) {
         secondReader.setCommittedPrefix(prefix);
+        layout.selectIdentities(secondReader, new int[0]);
         index = 0;
         for (Block block = readBlock(secondReader);
             block != null;
@@ -165,13 +193,20 @@ final class InputPosition {
     if (reader.isRegularFile() || !laterBlocks.isEmpty()) {
       return;
     }
-    visitor.visitBlock(peekEvents(loadEvents()), getEventCount(), this::getLine);
+    visitLoadedEvents(loadEvents(), visitor);
     long index = getEventCount() + loadEvents();
     while (laterBlocks.size() < MAX_ARRIVED_BLOCKS && reader.hasArrivedEvents()) {
       Block block = Objects.requireNonNull(readBlock(reader));
       laterBlocks.add(block);
       index = visitSendableEvents(reader, block, index, visitor);
     }
+  }
+
+  /** Passes {@code eventCount} of the loaded events to {@code visitor}, without taking them. */
+  void visitLoadedEvents(int eventCount, BlockVisitor visitor)
+      throws IOException, InterruptedException {
+    visitor.visitBlock(
+        peekEvents(eventCount), peekIdentities(eventCount), getEventCount(), this::getLine);
   }
 
   /** Returns the index after {@code block}, which {@code source} has returned last. */
@@ -183,8 +218,10 @@ final class InputPosition {
         block.lines()[eventCount - 1] == source.getUnterminatedLine()
             && !acceptsUnterminatedLine
             && mayGrow(source);
+    int sendableCount = eventCount - (withholdsLastLine ? 1 : 0);
     visitor.visitBlock(
-        Columns.sliceEvents(block.events(), 0, eventCount - (withholdsLastLine ? 1 : 0)),
+        Columns.sliceEvents(block.events(), 0, sendableCount),
+        sliceIdentities(block.identities(), 0, sendableCount),
         firstIndex,
         row -> block.lines()[row]);
     return firstIndex + eventCount;
@@ -202,7 +239,32 @@ final class InputPosition {
 
   private static @Nullable Block readBlock(EventCsvReader source) throws InterruptedException {
     EventColumns events = source.readEvents();
-    return events == null ? null : new Block(events, source.getLines());
+    if (events == null) {
+      return null;
+    }
+    long[] lines = Arrays.copyOf(source.getLines(), Columns.countEvents(events));
+    List<RowIdentity> identities =
+        source.getIdentities().stream()
+            .filter(row -> Arrays.binarySearch(lines, row.line()) >= 0)
+            .toList();
+    return new Block(events, lines, identities);
+  }
+
+  private static long estimateBytes(List<RowIdentity> identities) {
+    return identities.stream()
+        .mapToLong(
+            row ->
+                IDENTITY_BYTES * (1 + row.otherKeys().size())
+                    + (long) row.columnHashes().length * Long.BYTES)
+        .sum();
+  }
+
+  private static List<RowIdentity> sliceIdentities(List<RowIdentity> rows, int start, int count) {
+    return rows.isEmpty() ? rows : rows.subList(start, start + count);
+  }
+
+  private List<RowIdentity> peekIdentities(int eventCount) {
+    return sliceIdentities(loadedIdentities, (int) (getEventCount() - loadedIndex), eventCount);
   }
 
   /** Returns the line of the loaded event that is {@code row} events after the taken ones. */
@@ -224,13 +286,15 @@ final class InputPosition {
     EventColumns events = Columns.sliceEvents(available, 0, eventCount);
     EventColumns hashedEvents = layout.selectHashedColumns(events);
     long firstIndex = getEventCount();
+    List<RowIdentity> identities = peekIdentities(eventCount);
     hasIntegerTextIds |= hashedEvents.getTextIds().size() != events.getTextIds().size();
     // The serial SHA-256 limits the rate of produce, so the checksums run on another thread.
     ForkJoinTask<long[]> checksumTask =
         ForkJoinTask.adapt(() -> EventChecksums.hashEvents(hashedEvents)).fork();
     digest.addEvents(hashedEvents);
     addedDigest.addEvents(events);
-    labelPresence.addEvents(events);
+    keyDigests.addEvents(events, identities, firstIndex);
+    columnDigests.addRows(identities, firstIndex);
     textIdDigest.addEvents(events, firstIndex);
     checksums = checksums.addEvents(checksumTask.join(), firstIndex);
     return events;
@@ -272,24 +336,30 @@ final class InputPosition {
         columns,
         hashTextIds(),
         layout.hasIdColumn() ? digest.computeIdsHash() : InputCursor.NO_IDS_HASH,
-        labelPresence.getHash(),
+        keyDigests.getLabelPresenceHash(),
+        layout.hasIdColumn() ? List.of() : columnDigests.listHashes(),
         new InputProgress(getEventCount(), token),
         epochStarts,
         false);
   }
 
-  /** Returns whether {@code cursor} describes exactly the taken events. */
+  /** Returns whether {@code cursor} describes exactly the taken rows. */
   boolean matchesCursor(InputCursor cursor) {
     return getEventCount() == 0
         || (matchesValues(cursor)
-            && (cursor.textIdHash().isEmpty()
-                ? !hasIntegerTextIds
-                : cursor.textIdHash().equals(hashTextIds())));
+            && matchesIdSpelling(cursor)
+            && !keyDigests.lacksCurrentLabel()
+            && listChangedColumns(cursor).isEmpty());
   }
 
   /** Returns whether {@code cursor} is known to have the streams and ids of the taken events. */
   boolean matchesIds(InputCursor cursor) {
-    return layout.canCompareIds(cursor) && cursor.idsHash().equals(digest.computeIdsHash());
+    return keyDigests.matchesIds(cursor);
+  }
+
+  /** Returns whether the ids differ from those of {@code cursor} only as 007 does from 7. */
+  boolean hasRespelledIds(InputCursor cursor) {
+    return cursor.idsHash().equals(digest.computeIdsHash()) && !matchesIdSpelling(cursor);
   }
 
   /** Like {@link #matchesIds}, and the same events must have a label. */
@@ -299,14 +369,22 @@ final class InputPosition {
 
   /** Returns whether a taken event is known to have gained or lost a label since {@code cursor}. */
   boolean hasOtherLabelledRows(InputCursor cursor) {
-    ColumnState columns = cursor.columns();
-    return columns != null
-        && columns.namesHash() == layout.hashColumnNames()
-        && cursor.labelPresenceHash() != LabelPresenceDigest.UNKNOWN_HASH
-        && cursor.labelPresenceHash() != labelPresence.getHash();
+    return keyDigests.hasOtherLabelledRows(cursor)
+        || (keyDigests.lacksCurrentLabel() && matchesValues(cursor));
   }
 
-  /** Like {@link #matchesCursor}, but compares an id such as 007 as its integer. */
+  /** Returns the names of the unhashed columns that differ from those of {@code cursor}. */
+  List<String> listChangedColumns(InputCursor cursor) {
+    return columnDigests.listChangedNames(cursor.columnHashes());
+  }
+
+  boolean matchesIdSpelling(InputCursor cursor) {
+    return cursor.textIdHash().isEmpty()
+        ? !hasIntegerTextIds
+        : cursor.textIdHash().equals(hashTextIds());
+  }
+
+  /** Returns whether the taken events are those of {@code cursor}, with 007 as the id 7. */
   boolean matchesValues(InputCursor cursor) {
     ColumnState columns = cursor.columns();
     return layout.hasColumnsOf(cursor)

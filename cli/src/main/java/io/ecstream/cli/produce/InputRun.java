@@ -1,6 +1,5 @@
 package io.ecstream.cli.produce;
 
-import io.ecstream.cli.csv.CommittedPrefix;
 import io.ecstream.cli.csv.CsvException;
 import io.ecstream.cli.csv.EventCsvReader;
 import io.ecstream.cli.produce.InputCursor.ColumnState;
@@ -131,6 +130,7 @@ record InputRun(
         keyCheck.recordOpening(cursor.progress());
         new RowSender(producer, position, keyCheck, token, listEpochStarts(cursor, position.layout))
             .sendRows(settings.eventsPerSecond(), settings.eventListener(), settings.errors());
+        printUnterminatedLine(position);
         printReplayOptions(readState(producer));
       }
     } catch (CsvException e) {
@@ -148,11 +148,8 @@ record InputRun(
   }
 
   private InputPosition createPosition(EventCsvReader reader, InputLayout layout) {
-    return new InputPosition(reader, layout, getPrefix(), settings.acceptsUnterminatedLine());
-  }
-
-  private CommittedPrefix getPrefix() {
-    return InputCursor.parseCursor(state).getPrefix();
+    return new InputPosition(
+        reader, layout, InputCursor.parseCursor(state), settings.acceptsUnterminatedLine());
   }
 
   private CommittedState readState(Producer producer) {
@@ -169,7 +166,8 @@ record InputRun(
 
   /** Returns those of {@code cursor}, and a new one if {@code layout} sends other columns. */
   private List<EpochStart> listEpochStarts(InputCursor cursor, InputLayout layout) {
-    List<EpochStart> starts = new ArrayList<>(cursor.epochStarts());
+    List<EpochStart> starts =
+        new ArrayList<>(cursor.epochStarts().stream().limit(InputCursor.MAX_EPOCH_STARTS).toList());
     ColumnState columns = cursor.columns();
     boolean hasOtherColumns =
         columns == null
@@ -205,6 +203,17 @@ record InputRun(
           "Producer '%s' has committed %,d events; skipping them if the input starts with them.%n",
           state.producerId(),
           state.committedSequence());
+    }
+  }
+
+  private void printUnterminatedLine(InputPosition position) {
+    long line = position.getUnterminatedLine();
+    if (line > 0 && !settings.acceptsUnterminatedLine()) {
+      settings
+          .errors()
+          .printf(
+              "note: line %d of %s has no line break, and was read as a complete row. If the input was cut there, its last value may be wrong%n",
+              line, matcher.reader().getInputName());
     }
   }
 

@@ -6,16 +6,26 @@ import java.nio.ByteBuffer;
 
 /** A running hash of whether each event has a label, which is a part of its key. */
 final class LabelPresenceDigest {
-  /** The value in the cursor of an earlier release. */
-  static final long UNKNOWN_HASH = 0;
-
   private long hash = 1;
+
+  /** Returns the hash of {@code rowCount} events that all have, or all lack, a label. */
+  static long hashUniformRows(long rowCount, boolean hasLabel) {
+    LabelPresenceDigest digest = new LabelPresenceDigest();
+    for (long row = 0; row < rowCount; row++) {
+      digest.addRow(hasLabel);
+    }
+    return digest.getHash();
+  }
 
   void addEvents(EventColumns events) {
     ByteBuffer labels = Columns.viewColumn(events.getLabels());
     while (labels.hasRemaining()) {
-      hash = EventChecksums.mixValue(hash, Double.isNaN(labels.getDouble()) ? 0 : 1);
+      addRow(!Double.isNaN(labels.getDouble()));
     }
+  }
+
+  void addRow(boolean hasLabel) {
+    hash = EventChecksums.mixValue(hash, hasLabel ? 1 : 0);
   }
 
   long getHash() {

@@ -1,10 +1,14 @@
 package io.ecstream.cli.produce;
 
+import io.ecstream.cli.csv.RowIdentity;
 import io.ecstream.cli.index.Conflict;
 import io.ecstream.cli.index.EventKey;
+import io.ecstream.cli.index.IdSpellings;
 import io.ecstream.cli.index.IndexSession;
 import io.ecstream.cli.index.IndexSession.Row;
 import io.ecstream.cli.index.InputProgress;
+import io.ecstream.cli.index.KeyForm;
+import io.ecstream.cli.index.KeyVariant;
 import io.ecstream.cli.produce.BoundaryPages.Boundaries;
 import io.ecstream.client.ProducerInspector.CommittedState;
 import io.ecstream.protocol.Columns;
@@ -45,10 +49,12 @@ final class OverlapCheck implements KeyCheck {
   private final String inputName;
   private final String producerId;
   private final Policy policy;
+  private final boolean allowsUnindexedInputs;
   private final PrintWriter errors;
   private final List<Row> batch = new ArrayList<>();
   private final Map<Long, BitSet> skippedRowsByPage = new HashMap<>();
   private final InputProgress progress;
+  private IdSpellings spellings = IdSpellings.NONE;
   private boolean isIndexingPrefix;
   private boolean isBoundaryCommitted;
 
@@ -68,6 +74,7 @@ final class OverlapCheck implements KeyCheck {
       String inputName,
       CommittedState state,
       Policy policy,
+      boolean allowsUnindexedInputs,
       PrintWriter errors)
       throws IOException, InterruptedException {
     this.session = session;
@@ -75,6 +82,7 @@ final class OverlapCheck implements KeyCheck {
     this.producerId = state.producerId();
     this.progress = InputCursor.parseCursor(state).progress();
     this.policy = policy;
+    this.allowsUnindexedInputs = allowsUnindexedInputs;
     this.errors = errors;
     boundaryCheck = new BoundaryCheck(registry, session, producerId, errors);
     isIndexingPrefix = !session.isIndexed(producerId, progress);
@@ -84,7 +92,7 @@ final class OverlapCheck implements KeyCheck {
   @Override
   public void addCommittedRows(InputLayout layout, EventColumns events, long firstIndex)
       throws IOException, InterruptedException {
-    addRows(layout, events, firstIndex, _ -> 0);
+    addRows(layout, events, List.of(), firstIndex, _ -> 0);
     if (batch.size() >= BATCH_ROW_COUNT) {
       flushCommittedRows();
     }
@@ -101,7 +109,9 @@ final class OverlapCheck implements KeyCheck {
 
   @Override
   public long startRun() throws IOException, InterruptedException {
-    if (policy != Policy.SEND) {
+    if (policy == Policy.SKIP && !allowsUnindexedInputs) {
+      boundaryCheck.requireIndexedInputs(inputName);
+    } else if (policy != Policy.SEND) {
       boundaryCheck.reportAbsentInputs();
     }
     return session.startRun(progress);
@@ -110,8 +120,8 @@ final class OverlapCheck implements KeyCheck {
   @Override
   public void checkFile(InputPosition position) throws IOException, InterruptedException {
     position.visitLaterEvents(
-        (events, firstIndex, lines) -> {
-          addRows(position.layout, events, firstIndex, lines);
+        (events, identities, firstIndex, lines) -> {
+          addRows(position.layout, events, identities, firstIndex, lines);
           if (batch.size() >= BATCH_ROW_COUNT) {
             checkBatch();
           }
@@ -131,9 +141,11 @@ final class OverlapCheck implements KeyCheck {
       throws IOException, InterruptedException {
     long firstIndex = position.getEventCount();
     if (firstIndex + eventCount > checkedEnd) {
-      position.visitArrivedEvents(
-          (events, index, lines) -> addRows(position.layout, events, index, lines));
-      addRows(position.layout, position.peekEvents(eventCount), firstIndex, position::getLine);
+      InputPosition.BlockVisitor visitor =
+          (events, identities, index, lines) ->
+              addRows(position.layout, events, identities, index, lines);
+      position.visitArrivedEvents(visitor);
+      position.visitLoadedEvents(eventCount, visitor);
     }
     checkBatch();
     if (!isBoundaryCommitted) {
@@ -176,7 +188,11 @@ final class OverlapCheck implements KeyCheck {
 
   /** Adds the rows of {@code events} from {@link #checkedEnd} on to the batch. */
   private void addRows(
-      InputLayout layout, EventColumns events, long firstIndex, IntToLongFunction lines) {
+      InputLayout layout,
+      EventColumns events,
+      List<RowIdentity> identities,
+      long firstIndex,
+      IntToLongFunction lines) {
     int eventCount = Columns.countEvents(events);
     long endIndex = firstIndex + eventCount;
     if (eventCount == 0 || !layout.hasIdColumn()) {
@@ -192,13 +208,18 @@ final class OverlapCheck implements KeyCheck {
     }
     if (endIndex > checkedEnd) {
       long[] hashes = EventChecksums.hashEvents(layout.selectHashedColumns(events));
+      for (int row = 0; row < eventCount; row++) {
+        String textId = view.findTextId(row);
+        spellings = textId == null ? spellings : spellings.addId(textId);
+      }
+      KeyForm form = new KeyForm(layout.hashKeyColumns(), spellings);
+      RowKeys keys = new RowKeys(layout, events, identities, session.getIdSpellings());
       for (int row = (int) Math.max(0, checkedEnd - firstIndex); row < eventCount; row++) {
+        EventKey key = EventKey.hashEvent(view, row);
+        List<KeyVariant> variants = keys.listVariants(row, key, hashes[row]);
         batch.add(
-            new Row(
-                firstIndex + row,
-                lines.applyAsLong(row),
-                EventKey.hashEvent(view, row),
-                hashes[row]));
+            new Row(firstIndex + row, lines.applyAsLong(row), key, hashes[row], form, variants));
+        boundaryCheck.addRow(batch.getLast(), view, row);
       }
       checkedEnd = endIndex;
     }
@@ -211,6 +232,7 @@ final class OverlapCheck implements KeyCheck {
       session.reserveRows(batch, null);
     }
     batch.clear();
+    boundaryCheck.clearRows();
   }
 
   private void checkBatch() throws IOException, InterruptedException {
@@ -220,13 +242,31 @@ final class OverlapCheck implements KeyCheck {
     if (policy == Policy.SEND) {
       session.reserveRows(batch, null);
     } else {
-      boundaryCheck.checkRows(inputName, batch);
+      boundaryCheck.checkRows(inputName);
       session.reserveRows(batch, this::handleConflict);
     }
     batch.clear();
+    boundaryCheck.clearRows();
+  }
+
+  private OverlapException createAmbiguityException(Row row, Conflict conflict) {
+    return new OverlapException(
+        inputName,
+        row,
+        "may be event number %d of producer '%s': %s. To send every row as a new event, pass --producer-id %s"
+            .formatted(
+                conflict.row() + 1,
+                conflict.producerId(),
+                conflict.keyKind() == KeyVariant.Kind.OTHER_SPELLING
+                    ? "it has the same values, but its event_id is spelled differently, such as 7 for 007. Save the ids as text, as they were sent"
+                    : "it has the same key under the stream and id columns of an earlier job, but other values. If that event was sent, remove the row",
+                producerId));
   }
 
   private void handleConflict(Row row, Conflict conflict) {
+    if (!conflict.isSameEvent()) {
+      throw createAmbiguityException(row, conflict);
+    }
     if (policy == Policy.SKIP && conflict.status() == Conflict.Status.COMMITTED) {
       skippedRowsByPage
           .computeIfAbsent(row.index() / SKIP_PAGE_ROW_COUNT, _ -> new BitSet())

@@ -2,15 +2,16 @@ package io.ecstream.cli.produce;
 
 import io.ecstream.cli.index.IndexSession;
 import io.ecstream.cli.produce.InputMatcher.Candidate;
-import io.ecstream.client.ProducerInspector.CommittedState;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Selects the producer id of an input. */
-record ProducerSelector(InputRegistry registry, InputMatcher matcher, Path indexDirectory) {
+record ProducerSelector(
+    InputRegistry registry, InputMatcher matcher, Path indexDirectory, PrintWriter errors) {
   /**
    * Returns {@code namedId}, or the producer id that has sent the path or the first event of the
    * input, or else a new one. Returns nothing for an input without events.
@@ -37,13 +38,13 @@ record ProducerSelector(InputRegistry registry, InputMatcher matcher, Path index
         return candidate;
       }
       // Rows were inserted, removed, moved or labelled, so the committed ones are skipped by keys.
-      if (mustVerifySkip && canSkipByKeys(candidates)) {
+      if (mustVerifySkip && layouts.getFirst().hasIdColumn() && canSkipByKeys(candidates)) {
+        matcher.requireSameIdSpelling(candidates);
         return selectNewProducer(layouts.getFirst(), candidates);
       }
     }
     if (mustVerifySkip) {
       matcher.requireSingleProducer(candidates);
-      requireMoreThanPath(candidates.getFirst());
     }
     return Optional.of(candidates.getFirst());
   }
@@ -63,7 +64,7 @@ record ProducerSelector(InputRegistry registry, InputMatcher matcher, Path index
     return Optional.of(new Candidate(layout, registry.inspector().fetchState(producerId)));
   }
 
-  /** Returns whether each candidate was sent with this id column, and its keys are indexed. */
+  /** Returns whether each candidate was sent with ids, and its keys are indexed. */
   private boolean canSkipByKeys(List<Candidate> candidates)
       throws IOException, InterruptedException {
     for (Candidate candidate : candidates) {
@@ -71,27 +72,13 @@ record ProducerSelector(InputRegistry registry, InputMatcher matcher, Path index
       if (!candidate.layout().canCompareIds(candidate.parseCursor()) && !candidate.lacksIdsHash()) {
         return false;
       }
-      try (IndexSession session = new IndexSession(indexDirectory, registry, producerId)) {
+      try (IndexSession session =
+          new IndexSession(indexDirectory, registry, producerId, errors::println)) {
         if (!session.isIndexed(producerId, candidate.parseCursor().progress())) {
           return false;
         }
       }
     }
     return true;
-  }
-
-  /** A path alone does not show that an input is a corrected form of the one that was sent. */
-  private void requireMoreThanPath(Candidate candidate) throws IOException, InterruptedException {
-    CommittedState state = candidate.state();
-    FirstEvent firstEvent = candidate.layout().peekFirstEvent(matcher.reader());
-    if (!candidate.layout().canCompareIds(candidate.parseCursor())
-        && (firstEvent == null
-            || registry.fetchProducers(null, firstEvent).stream()
-                .noneMatch(other -> other.producerId().equals(state.producerId())))) {
-      throw new IllegalArgumentException(
-          "%1$s has only its path in common with the input of producer '%2$s', whose first row is another event. Nothing was sent. To skip its %3$d committed events anyway, add --producer-id %2$s; to send all of it as new events, pass an unused --producer-id"
-              .formatted(
-                  matcher.reader().getInputName(), state.producerId(), state.committedSequence()));
-    }
   }
 }

@@ -102,7 +102,10 @@ final class RowSender {
     }
   }
 
-  /** Commits the cursor after the taken rows, which covers skipped and changed ones. */
+  /**
+   * Commits the cursor after the taken rows, which covers skipped and changed ones, and closes the
+   * producer.
+   */
   private void finishRun() throws IOException, InterruptedException {
     producer.flush();
     CommittedState state =
@@ -114,6 +117,8 @@ final class RowSender {
       cursor = position.createCursor(token, epochStarts);
       producer.commitCursor(cursor.encodeCursor(sequence));
     }
+    // This throws if a restore has discarded acknowledged events.
+    producer.close();
     keyCheck.finishRun(cursor.progress());
   }
 

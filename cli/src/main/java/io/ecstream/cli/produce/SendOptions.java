@@ -14,6 +14,12 @@ final class SendOptions {
   boolean skipsCommittedRows;
 
   @Option(
+      names = "--allow-unindexed-inputs",
+      description =
+          "With --skip-committed, send even if this machine's index lacks an input, whose rows can then be repeated.")
+  boolean allowsUnindexedInputs;
+
+  @Option(
       names = "--accept-unterminated-line",
       description = "Send a last line that has no line break, even if the file is still written.")
   boolean acceptsUnterminatedLine;

@@ -187,7 +187,7 @@ class IndexHistoryTest implements ProducerStates {
       rows = inputs.get(input);
       session =
           new IndexSession(
-              directory.resolve("machine-" + machine), IndexHistoryTest.this, producerId);
+              directory.resolve("machine-" + machine), IndexHistoryTest.this, producerId, _ -> {});
       InputProgress progress = fetchProgress(producerId);
       if (session.isIndexed(producerId, progress)) {
         checkedEnd = (int) progress.rowCount();

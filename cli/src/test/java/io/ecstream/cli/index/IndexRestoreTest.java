@@ -44,7 +44,7 @@ class IndexRestoreTest implements ProducerStates {
   }
 
   private InputProgress appendRows(String... eventIds) throws Exception {
-    try (IndexSession session = new IndexSession(directory, this, PRODUCER_ID)) {
+    try (IndexSession session = new IndexSession(directory, this, PRODUCER_ID, _ -> {})) {
       long token = session.startRun(progress);
       session.reserveRows(createRows(progress.rowCount(), eventIds), null);
       session.recordOpening(progress);
@@ -57,7 +57,7 @@ class IndexRestoreTest implements ProducerStates {
   /** Returns those of {@code eventIds} that another input would skip. */
   private List<String> listCommittedIds(String... eventIds) throws Exception {
     List<String> committedIds = new ArrayList<>();
-    try (IndexSession session = new IndexSession(directory, this, "other")) {
+    try (IndexSession session = new IndexSession(directory, this, "other", _ -> {})) {
       session.startRun(new InputProgress(0, 0));
       session.reserveRows(
           createRows(0, eventIds),

@@ -39,6 +39,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class InputIdentityTest {
   private static final ByteString UNKNOWN_CURSOR = ByteString.fromHex("7f00");
 
+  /** The index lacks the inputs of other tests, which stand for those of an earlier release. */
+  private static final String ALLOW_UNINDEXED = "--allow-unindexed-inputs";
+
   @RegisterExtension static final SmallCluster cluster = new SmallCluster();
 
   private final String config = cluster.getConfigOption();
@@ -107,7 +110,11 @@ class InputIdentityTest {
   void recognizesCorrectedContentAfterSkipCommitted() throws Exception {
     runSuccessfully("produce", config, writeInput("a.csv", "skip", "1,1", "2,2"));
     runSuccessfully(
-        "produce", config, "--skip-committed", writeInput("a.csv", "skip", "1,8", "2,9", "3,3"));
+        "produce",
+        config,
+        "--skip-committed",
+        ALLOW_UNINDEXED,
+        writeInput("a.csv", "skip", "1,8", "2,9", "3,3"));
     runSuccessfully("produce", config, writeInput("b.csv", "skip", "1,8", "2,9", "3,3"));
     assertEventCount(3);
   }
@@ -192,11 +199,11 @@ class InputIdentityTest {
 
     Files.writeString(input, "x,y\n903,1\n904,1\n905,1\n");
     assertThat(runForFailure("produce", config, "--skip-committed", input))
-        .contains("only its path", "--producer-id");
+        .contains("no ids show", "--producer-id");
     assertEventCount(2);
 
     Files.writeString(input, "x,y\n901,1\n900,1\n905,1\n");
-    runSuccessfully("produce", config, "--skip-committed", input);
+    runSuccessfully("produce", config, "--skip-committed", findAdvisedId(input), input);
     assertEventCount(3);
   }
 
@@ -218,7 +225,7 @@ class InputIdentityTest {
 
     Files.writeString(input, "x,y\n921,1\n922,1\n,\n923,2\n924,1\n");
     assertThat(runForFailure("produce", config, input)).contains("event number 3");
-    runSuccessfully("produce", config, "--skip-committed", input);
+    runSuccessfully("produce", config, "--skip-committed", findAdvisedId(input), input);
     assertThat(listEventIds()).containsExactly(0L, 1L, 2L, 4L);
   }
 
@@ -240,7 +247,12 @@ class InputIdentityTest {
         .contains("does not show whether rows were inserted", "Nothing was sent");
 
     runSuccessfully("produce", config, Files.writeString(input, sentRows));
-    runSuccessfully("produce", config, "--skip-committed", Files.writeString(input, editedRows));
+    runSuccessfully(
+        "produce",
+        config,
+        "--skip-committed",
+        ALLOW_UNINDEXED,
+        Files.writeString(input, editedRows));
 
     assertThat(listEventIds()).containsExactly(971L, 973L, 974L, 972L, 975L);
   }
@@ -271,7 +283,7 @@ class InputIdentityTest {
     runSuccessfully("produce", config, input);
 
     Files.writeString(input, "x,y\n941,1\n,\n942,1\n943,2\n944,1\n");
-    runSuccessfully("produce", config, "--skip-committed", input);
+    runSuccessfully("produce", config, "--skip-committed", findAdvisedId(input), input);
     assertThat(listEventIds()).containsExactly(0L, 1L, 2L, 3L, 4L);
   }
 
@@ -315,7 +327,11 @@ class InputIdentityTest {
   void knowsTheCorrectedFirstEventAfterSkipCommitted() throws Exception {
     runSuccessfully("produce", config, writeInput("a.csv", "first", "1,1", "2,2"));
     runSuccessfully(
-        "produce", config, "--skip-committed", writeInput("b.csv", "first", "1,8", "2,2", "3,3"));
+        "produce",
+        config,
+        "--skip-committed",
+        ALLOW_UNINDEXED,
+        writeInput("b.csv", "first", "1,8", "2,2", "3,3"));
 
     runForFailure("produce", config, writeInput("c.csv", "first", "1,8", "2,9", "3,3"));
     assertEventCount(3);

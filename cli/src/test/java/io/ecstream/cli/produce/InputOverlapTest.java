@@ -3,6 +3,8 @@ package io.ecstream.cli.produce;
 import static io.ecstream.cli.CommandResult.runForFailure;
 import static io.ecstream.cli.CommandResult.runSuccessfully;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -14,8 +16,11 @@ import io.ecstream.cli.SmallCluster;
 import io.ecstream.client.Event;
 import io.ecstream.client.EventColumnsBuilder;
 import io.ecstream.client.Producer;
+import io.ecstream.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.Writer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -40,6 +45,9 @@ class InputOverlapTest {
   private static final String HEADER = "stream,event_id,x,y\n";
   private static final String SKIP = "--skip-committed";
 
+  /** The cluster has the inputs that other tests sent with another index. */
+  private static final String ALLOW_UNINDEXED = "--allow-unindexed-inputs";
+
   @RegisterExtension static final SmallCluster cluster = new SmallCluster();
 
   private final String config = cluster.getConfigOption();
@@ -61,7 +69,7 @@ class InputOverlapTest {
         .contains("line 5002", "event number 4322", producerId, "same values", "Nothing was sent");
     assertThat(consumeEventIds()).hasSize(9_000);
 
-    assertThat(runSuccessfully("produce", config, SKIP, input).errors())
+    assertThat(runSuccessfully("produce", config, SKIP, ALLOW_UNINDEXED, input).errors())
         .contains("Skipped 1 rows", "replay needs --skip-committed " + input);
     assertThat(consumeEventIds()).hasSize(8_999).doesNotContain(4_321L).doesNotHaveDuplicates();
   }
@@ -92,7 +100,7 @@ class InputOverlapTest {
   void keepsTheSkippedRowsOfAResumedInputOnEveryMachine() throws IOException {
     runSuccessfully("produce", config, writeRange("kept", 2, 4));
     runSuccessfully("produce", config, writeRange("kept", 6, 8));
-    runSuccessfully("produce", config, SKIP, writeRange("kept", 0, 8));
+    runSuccessfully("produce", config, SKIP, ALLOW_UNINDEXED, writeRange("kept", 0, 8));
 
     runSuccessfully("produce", config, writeRange("kept", 0, 9));
     runSuccessfully("produce", config, getOtherMachine(), writeRange("kept", 0, 10));
@@ -107,8 +115,8 @@ class InputOverlapTest {
     for (String rows : List.of("1,1 9,9 2,2 3,3 4,4", "3,3 4,4 5,5", "1,1 6,6")) {
       Files.writeString(input, Files.readString(writeRows("moved", rows)));
       assertThat(runForFailure("produce", config, input)).contains("does not start with", SKIP);
-      runForFailure("produce", config, getOtherMachine(), SKIP, input);
-      runSuccessfully("produce", config, SKIP, input);
+      runForFailure("produce", config, getOtherMachine(), SKIP, ALLOW_UNINDEXED, input);
+      runSuccessfully("produce", config, SKIP, ALLOW_UNINDEXED, input);
       runSuccessfully("produce", config, input);
     }
     assertThat(consumeEventIds()).containsExactly(1L, 2L, 3L, 9L, 4L, 5L, 6L);
@@ -124,8 +132,8 @@ class InputOverlapTest {
       Files.writeString(input, edited);
       assertThat(runForFailure("produce", config, input)).contains("gained or lost", SKIP);
       // Another index must not count those labels as committed.
-      runForFailure("produce", config, getOtherMachine(), SKIP, input);
-      runSuccessfully("produce", config, SKIP, input);
+      runForFailure("produce", config, getOtherMachine(), SKIP, ALLOW_UNINDEXED, input);
+      runSuccessfully("produce", config, SKIP, ALLOW_UNINDEXED, input);
       runSuccessfully("produce", config, input);
     }
     assertThat(consumeEventIds()).containsExactly(1L, 2L, 3L, 1L, 3L);
@@ -150,7 +158,7 @@ class InputOverlapTest {
     String producerId = produceAndFindId(remote, getOtherMachine());
 
     for (Path input : List.of(writeRange("remote", 5, 11), writeRows("remote", "30,0 19,0"))) {
-      assertThat(runForFailure("produce", config, SKIP, input))
+      assertThat(runForFailure("produce", config, SKIP, ALLOW_UNINDEXED, input))
           .contains(producerId, "not in this machine's index");
     }
     assertThat(runSuccessfully("produce", config, writeRange("remote", 40, 41)).errors())
@@ -158,7 +166,9 @@ class InputOverlapTest {
 
     runSuccessfully("produce", config, remote);
     assertThat(runForFailure("produce", config, writeRange("remote", 13, 15))).contains("line 2");
-    assertThat(runSuccessfully("produce", config, SKIP, writeRange("remote", 15, 21)).errors())
+    assertThat(
+            runSuccessfully("produce", config, SKIP, ALLOW_UNINDEXED, writeRange("remote", 15, 21))
+                .errors())
         .doesNotContain(producerId);
     assertThat(consumeEventIds()).hasSize(12).doesNotHaveDuplicates();
   }
@@ -170,9 +180,10 @@ class InputOverlapTest {
     runSuccessfully("produce", config, getOtherMachine(), grown);
     Path excerpt = writeInput("continued", IntStream.of(5, 15, 25));
 
-    assertThat(runForFailure("produce", config, SKIP, excerpt)).contains("another machine");
+    assertThat(runForFailure("produce", config, SKIP, ALLOW_UNINDEXED, excerpt))
+        .contains("another machine");
     runSuccessfully("produce", config, grown);
-    runSuccessfully("produce", config, SKIP, excerpt);
+    runSuccessfully("produce", config, SKIP, ALLOW_UNINDEXED, excerpt);
     assertThat(consumeEventIds()).hasSize(21).doesNotHaveDuplicates();
   }
 
@@ -198,7 +209,7 @@ class InputOverlapTest {
   @Test
   void skipsTheRowsOfADeletedProducerId() throws IOException {
     runSuccessfully("producer", "delete", config, produceAndFindId(writeRange("deleted", 0, 3)));
-    runSuccessfully("produce", config, SKIP, writeRange("deleted", 1, 5));
+    runSuccessfully("produce", config, SKIP, ALLOW_UNINDEXED, writeRange("deleted", 1, 5));
     assertThat(consumeEventIds()).containsExactly(0L, 1L, 2L, 3L, 4L);
   }
 
@@ -222,11 +233,12 @@ class InputOverlapTest {
     try (JavaProcess _ =
         JavaProcess.startCommand(directory.resolve("log"), "produce", config, "--rate=100", slow)) {
       await().atMost(Duration.ofMinutes(2)).until(() -> cluster.countEvents() > firstCount + 2);
-      assertThat(runForFailure("produce", config, SKIP, window)).contains("A running produce");
+      assertThat(runForFailure("produce", config, SKIP, ALLOW_UNINDEXED, window))
+          .contains("A running produce");
     }
-    runSuccessfully("produce", config, SKIP, window);
+    runSuccessfully("produce", config, SKIP, ALLOW_UNINDEXED, window);
     assertThat(runForFailure("produce", config, slow)).contains("overlaps");
-    runSuccessfully("produce", config, SKIP, slow);
+    runSuccessfully("produce", config, SKIP, ALLOW_UNINDEXED, slow);
     assertThat(consumeEventIds()).isEqualTo(LongStream.range(0, 100_010).boxed().toList());
   }
 
@@ -253,7 +265,8 @@ class InputOverlapTest {
     runSuccessfully("produce", config, writeInput("burst", IntStream.of(7, 25_000, 49_999)));
     long expectedCount = cluster.countEvents() + 49_997;
     try (JavaProcess produce =
-        JavaProcess.startCommand(directory.resolve("log"), "produce", config, SKIP, "-")) {
+        JavaProcess.startCommand(
+            directory.resolve("log"), "produce", config, SKIP, ALLOW_UNINDEXED, "-")) {
       try (Writer input = produce.process().outputWriter(UTF_8)) {
         input.append(Files.readString(writeRange("burst", 0, 50_000))).append(",,,\n\n").flush();
         await().atMost(Duration.ofMinutes(2)).until(() -> cluster.countEvents() == expectedCount);
@@ -286,6 +299,34 @@ class InputOverlapTest {
     assertThat(consumeEventIds()).isEmpty();
   }
 
+  @Test
+  void namesTheLockOfTheIndexWhileAnotherProcessHoldsIt() throws Exception {
+    Path root = directory.resolve("locked");
+    Path lockFile =
+        Files.createDirectories(root.resolve(cluster.getCluster().getConfig().clusterId()))
+            .resolve("lock");
+    Path log = directory.resolve("log");
+    try (FileChannel channel = FileChannel.open(lockFile, CREATE, WRITE);
+        FileLock lock = channel.lock(0, 1, /* shared= */ false);
+        JavaProcess produce =
+            JavaProcess.startCommand(
+                log, "produce", config, "--index-directory=" + root, writeRange("locked", 0, 2))) {
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .untilAsserted(() -> assertThat(log).content().contains("has locked " + lockFile));
+      lock.release();
+      assertThat(produce.process().waitFor()).isZero();
+    }
+    assertThat(consumeEventIds()).containsExactly(0L, 1L);
+  }
+
+  @Test
+  @ExpectedFailure("without --skip-committed, an unindexed input is compared only at both ends")
+  void refusesAnExcerptFromTheMiddleOfAnInputOfAnotherMachine() throws IOException {
+    runSuccessfully("produce", config, getOtherMachine(), writeRange("middle", 0, 10));
+    runForFailure("produce", config, writeRange("middle", 3, 6));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {13, 14})
   void comparesTheLastEventInAPageOfAnEarlierRelease(int version) throws Exception {
@@ -316,7 +357,7 @@ class InputOverlapTest {
     runSuccessfully("produce", config, writeRange(stream, 3, 6));
     runForFailure("produce", config, getOtherMachine(), writeRange(stream, 5, 7));
     runSuccessfully("produce", config, SKIP, "--producer-id=" + stream, writeRange(stream, 0, 3));
-    runSuccessfully("produce", config, SKIP, writeRange(stream, 2, 7));
+    runSuccessfully("produce", config, SKIP, ALLOW_UNINDEXED, writeRange(stream, 2, 7));
     assertThat(consumeEventIds()).hasSize(7).doesNotHaveDuplicates();
   }
 

@@ -109,8 +109,13 @@ class ProduceCommandTest {
 
   @Test
   void sendsTheUnterminatedLineOfAClosedFile() throws IOException {
-    runSuccessfully("produce", config, writeInput("closed,1,0,1,5\nclosed,2,0,1,5"));
+    Path input = writeInput("closed,1,0,1,5\nclosed,2,0,1,5");
+    assertThat(runSuccessfully("produce", config, input).errors())
+        .contains("line 3 of " + input + " has no line break");
     assertThat(consumeEventIds()).containsExactly(1L, 2L);
+
+    assertThat(runSuccessfully("produce", config, writeInput("closed,3,0,1,5\n")).errors())
+        .doesNotContain("line break");
   }
 
   @Test

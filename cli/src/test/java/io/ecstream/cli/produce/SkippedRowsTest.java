@@ -1,0 +1,275 @@
+package io.ecstream.cli.produce;
+
+import static io.ecstream.cli.CommandResult.runForFailure;
+import static io.ecstream.cli.CommandResult.runSuccessfully;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ecstream.cli.JavaProcess;
+import io.ecstream.cli.SmallCluster;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * A row is skipped only if it is shown to be committed. The tests share one cluster, so each has
+ * its own feature names, ids and first events, and leaves its inputs indexed.
+ */
+@Timeout(300)
+@Tag("process")
+class SkippedRowsTest {
+  private static final String SKIP = "--skip-committed";
+
+  @RegisterExtension static final SmallCluster cluster = new SmallCluster();
+
+  private final String config = cluster.getConfigOption();
+  private long firstOffset;
+
+  @TempDir Path directory;
+
+  @BeforeEach
+  void recordFirstOffset() throws InterruptedException {
+    firstOffset = cluster.countEvents();
+  }
+
+  @Test
+  void sendsTheNewIdsAtAKnownPathAfterTheLabelColumnIsRenamed() throws IOException {
+    updateJob("a", "");
+    Path input = writeFile("event_id,label,a 1,1,5 2,0,6");
+    runSuccessfully("produce", config, SKIP, input);
+    updateJob("a", "label: a_late");
+
+    runSuccessfully(
+        "produce", config, SKIP, rewriteFile(input, "event_id,a_late,a 3,1,5 4,0,6 5,1,7"));
+    runSuccessfully("produce", config, SKIP, rewriteFile(input, "event_id,a_late,a 5,1,7 6,0,8"));
+    assertThat(listIdsAndLabels()).containsExactly("1:1", "2:0", "3:1", "4:0", "5:1", "6:0");
+  }
+
+  @Test
+  void resumesAFileWhoseLabelColumnIsRenamedWithTheJob() throws IOException {
+    updateJob("b", "");
+    Path input = writeFile("event_id,label,b 11,1,5 12,,6");
+    runSuccessfully("produce", config, input);
+    updateJob("b", "label: b_late");
+
+    runSuccessfully("produce", config, rewriteFile(input, "event_id,b_late,b 11,1,5 12,,6 13,0,7"));
+    assertThat(listIdsAndLabels()).containsExactly("11:1", "12:", "13:0");
+  }
+
+  @Test
+  void sendsLateLabelsUnderARenamedLabelColumn() throws Exception {
+    updateJob("c", "");
+    runSuccessfully("produce", config, writeFile("event_id,c 21,5 22,6"));
+    updateJob("c", "label: c_late");
+    runSuccessfully("produce", config, writeFile("event_id,c 23,5 24,6"));
+
+    for (String rows : List.of("21,1,5 22,0,6", "23,1,5 24,,6")) {
+      Path labels = writeFile("event_id,c_late,c " + rows);
+      assertThat(runForFailure("produce", config, labels)).contains("gained or lost", SKIP);
+      assertThat(produceFromPipe(labels)).isOne();
+      runSuccessfully("produce", config, SKIP, labels);
+      runSuccessfully("produce", config, labels);
+    }
+    assertThat(listIdsAndLabels())
+        .containsExactly("21:", "22:", "23:", "24:", "21:1", "22:0", "23:1");
+  }
+
+  @Test
+  void sendsTheLabelsThatAreFilledInAfterOnlyTheFirstRowHadOne() throws IOException {
+    updateJob("n", "");
+    Path input = writeFile("event_id,label,n 15,1,5 16,,6");
+    runSuccessfully("produce", config, input);
+
+    runSuccessfully("produce", config, SKIP, rewriteFile(input, "event_id,label,n 15,1,5 16,0,6"));
+    assertThat(listIdsAndLabels()).containsExactly("15:1", "16:", "16:0");
+  }
+
+  @Test
+  void skipsNoRowOfAPipeWhoseEarlierIdsDifferAfterAJobUpdate() throws Exception {
+    updateJob("d", "");
+    runSuccessfully("produce", config, writeFile("event_id,d_box,d 31,1,5 32,2,6"));
+    updateJob("d", "event_id: d_box");
+
+    assertThat(produceFromPipe(writeFile("event_id,d_box,d 31,1,5 33,3,7 34,4,8"))).isOne();
+    assertThat(listIdsAndLabels()).containsExactly("31:", "32:");
+  }
+
+  @Test
+  void refusesAFileWithoutIdsThatDiffersOnlyInAnUnusedColumn() throws Exception {
+    updateJob("e", "");
+    runSuccessfully("produce", config, writeFile("date,e 2024-03-04,105 2024-03-04,6"));
+    Path nextDay = writeFile("date,e 2024-03-05,105 2024-03-05,6");
+
+    assertThat(runForFailure("produce", config, nextDay)).contains("column 'date'");
+    assertThat(runForFailure("produce", config, SKIP, nextDay)).contains("column 'date'");
+    assertThat(produceFromPipe(nextDay)).isOne();
+    runForFailure("produce", config, writeFile("day,e 2024-03-05,105 2024-03-05,6"));
+    updateJobFile("features: [{name: e}, {name: date, categories: ['2024-03-05']}]");
+    runForFailure("produce", config, nextDay);
+
+    runSuccessfully("produce", config, "--producer-id=2024-03-05", nextDay);
+    assertThat(listIdsAndLabels()).hasSize(4);
+  }
+
+  @Test
+  void refusesAFileWithoutIdsThatDiffersOnlyInAnUnknownCategoryOrItsLastColumn()
+      throws IOException {
+    updateJobFile("features: [{name: f}, {name: f_port, categories: [oslo]}]");
+    String names =
+        IntStream.range(0, 600).mapToObj(index -> "c" + index).collect(Collectors.joining(","));
+    String content = "f,f_port," + names + " 205,%s," + "1,".repeat(599) + "%d";
+    runSuccessfully("produce", config, writeFile(content.formatted("riga", 1)));
+    runSuccessfully("produce", config, writeFile(content.formatted("riga", 1)));
+
+    runForFailure("produce", config, writeFile(content.formatted("kiel", 1)));
+    runForFailure("produce", config, writeFile(content.formatted("riga", 2)));
+    assertThat(listIdsAndLabels()).hasSize(1);
+  }
+
+  @Test
+  void recognizesAFileWithoutIdsWhoseUnusedColumnsAreOnlyReformatted() throws IOException {
+    updateJob("g", "");
+    runSuccessfully(
+        "produce", config, writeFile("g,cost,note,paid 305,1234.50,a,True 6,2,NA,False"));
+
+    for (String content :
+        List.of(
+            "paid;note;cost;g TRUE;a;1.234,5;305 FALSE;;2,0;6",
+            "g,price,note,paid,, 305,1.2345e3,\"a\",1,, 6,2,,0,,",
+            "g,note 305,a 6,",
+            ",g,cost,note,paid 0,305,1234.5,a,true 1,6,2,,false 2,7,3,b,true")) {
+      runSuccessfully("produce", config, writeFile(content));
+    }
+    assertThat(listIdsAndLabels()).hasSize(3);
+  }
+
+  @Test
+  void skipsNoChangedRowWithoutIdsUnlessTheProducerIdIsNamed() throws IOException {
+    updateJob("h", "");
+    Path input = writeFile("h 405 6");
+    runSuccessfully("produce", config, input);
+
+    assertThat(runForFailure("produce", config, SKIP, rewriteFile(input, "h 405 7 8")))
+        .contains(SKIP + " --producer-id csv-");
+    assertThat(runForFailure("produce", config, SKIP, writeFile("h 6 9")))
+        .contains("without an id column");
+    runSuccessfully("produce", config, SKIP, rewriteFile(input, "h 405 6 9"));
+    assertThat(listIdsAndLabels()).hasSize(3);
+  }
+
+  @Test
+  void findsAnOverlapUnderTheStreamColumnOfAnEarlierJob() throws Exception {
+    updateJob("i", "");
+    runSuccessfully("produce", config, writeFile("event_id,i_hub,i 41,oslo,5 42,kiel,6 43,oslo,7"));
+    updateJob("i", "stream: i_hub");
+
+    Path window = writeFile("event_id,i_hub,i 42,kiel,6 44,kiel,8");
+    assertThat(runForFailure("produce", config, window)).contains("line 2", "same values");
+    runSuccessfully("produce", config, SKIP, window);
+    assertThat(produceFromPipe(writeFile("event_id,i_hub,i 43,oslo,7 44,kiel,8 45,oslo,9")))
+        .isZero();
+    assertThat(runForFailure("produce", config, SKIP, writeFile("event_id,i_hub,i 41,kiel,1")))
+        .contains("columns of an earlier job");
+    assertThat(listIdsAndLabels()).containsExactly("41:", "42:", "43:", "44:", "45:");
+  }
+
+  @Test
+  void comparesNoIdWithThoseOfAnotherColumn() throws IOException {
+    updateJob("j", "");
+    runSuccessfully("produce", config, writeFile("event_id,j_box,j 51,61,5 52,62,6"));
+    updateJob("j", "event_id: j_box");
+
+    runSuccessfully("produce", config, SKIP, writeFile("event_id,j_box,j 53,51,7 54,55,8"));
+    runSuccessfully("produce", config, writeFile("event_id,j_box,j 55,56,9"));
+    assertThat(listIdsAndLabels()).containsExactly("51:", "52:", "51:", "55:", "56:");
+  }
+
+  @Test
+  void refusesSentRowsWhoseIdsHaveLostOrGainedLeadingZeros() throws IOException {
+    updateJob("k", "");
+    Path input = writeFile("event_id,label,k 0071,1,5 0072,0,6 0073,,7");
+    runSuccessfully("produce", config, input);
+    runSuccessfully("produce", config, writeFile("event_id,label,k 78,1,5 79,0,6"));
+
+    for (Path respelled :
+        List.of(
+            rewriteFile(input, "event_id,label,k 71,1,5 72,0,6 73,1,7"),
+            writeFile("event_id,label,k 72,0,6 74,1,8"),
+            writeFile("event_id,label,k 079,0,6"))) {
+      assertThat(runForFailure("produce", config, SKIP, respelled)).contains("spelled differently");
+    }
+    runSuccessfully("produce", config, writeFile("event_id,label,k 72,1,9"));
+    assertThat(listIdsAndLabels()).hasSize(6);
+  }
+
+  @Test
+  void refusesASlidingExportWhoseEarlierInputIsNotIndexed() throws IOException {
+    updateJob("m", "");
+    String freshIndex = "--index-directory=" + directory.resolve("fresh");
+    runSuccessfully("produce", config, writeFile("event_id,label,m 81,1,5 82,0,6 83,1,7 84,,8"));
+    runSuccessfully("produce", config, writeFile("event_id,m 91,5 92,6"));
+    Path window = writeFile("event_id,label,m 83,1,7 84,0,8 85,,9");
+
+    assertThat(runForFailure("produce", config, freshIndex, window)).contains("line 3");
+    assertThat(
+            runForFailure(
+                "produce", config, freshIndex, SKIP, writeFile("event_id,label,m 82,0,6")))
+        .contains("not in this machine's index", "--allow-unindexed-inputs");
+
+    Path lateLabels = writeFile("event_id,label,m 92,1,6 91,0,5");
+    runSuccessfully("produce", config, freshIndex, SKIP, "--allow-unindexed-inputs", lateLabels);
+    runSuccessfully("produce", config, lateLabels);
+    assertThat(listIdsAndLabels()).hasSize(8);
+  }
+
+  /** Returns the exit code of a run with --skip-committed. */
+  private int produceFromPipe(Path content) throws Exception {
+    try (JavaProcess produce =
+        JavaProcess.startCommand(directory.resolve("log"), "produce", config, SKIP, "-")) {
+      try (Writer input = produce.process().outputWriter(UTF_8)) {
+        input.write(Files.readString(content));
+      }
+      return produce.process().waitFor();
+    }
+  }
+
+  /** Returns event_id:label of each result since the test's start. */
+  private List<String> listIdsAndLabels() {
+    return runSuccessfully("consume", config, "--until-end")
+        .output()
+        .lines()
+        .skip(1)
+        .map(line -> line.split(",", -1))
+        .filter(fields -> Long.parseLong(fields[0]) >= firstOffset)
+        .map(fields -> fields[4] + ":" + fields[5])
+        .toList();
+  }
+
+  private void updateJob(String featureName, String columns) throws IOException {
+    updateJobFile("{features: [{name: %s}], columns: {%s}}".formatted(featureName, columns));
+  }
+
+  private void updateJobFile(String job) throws IOException {
+    Path file = Files.writeString(directory.resolve("job.yaml"), job);
+    runSuccessfully("job", "update", config, "--replace-features", file);
+  }
+
+  private Path writeFile(String lines) throws IOException {
+    return rewriteFile(Files.createTempFile(directory, "events", ".csv"), lines);
+  }
+
+  /** Spaces separate the {@code lines}. */
+  private static Path rewriteFile(Path file, String lines) throws IOException {
+    return Files.writeString(file, lines.replace(' ', '\n') + "\n");
+  }
+}
