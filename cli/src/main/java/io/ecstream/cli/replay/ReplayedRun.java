@@ -11,9 +11,11 @@ import io.ecstream.core.model.ReferenceRun;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -26,7 +28,8 @@ final class ReplayedRun {
 
   private final NavigableMap<Long, Change> changesByBatch = new TreeMap<>();
   private final NavigableMap<Long, Job> jobsByEpoch = new TreeMap<>();
-  private final Set<Long> rollbackVersions;
+  private final Map<Long, Long> lastBatchesByRollbackVersion = new HashMap<>();
+  private final Set<Long> importBatches;
   private final NavigableMap<Long, Job> earlierJobsByEpoch = new TreeMap<>();
   private final List<RunCandidate> candidates = new ArrayList<>();
   private long nextChangeBatch;
@@ -59,10 +62,19 @@ final class ReplayedRun {
       Job job = jobsByBatch.floorEntry(entry.getKey()).getValue();
       addImport(entry.getKey(), entry.getValue(), job);
     }
-    rollbackVersions = Set.copyOf(history.rollbackVersions.values());
+    importBatches = Set.copyOf(history.importFiles.keySet());
     history.rollbackVersions.forEach(
-        (batch, version) ->
-            addChange(batch, (run, rule) -> run.rollBackModel(batch, version, rule)));
+        (batch, version) -> {
+          lastBatchesByRollbackVersion.merge(version, batch, Math::max);
+          addChange(
+              batch,
+              (run, rule) ->
+                  run.rollBackModel(
+                      batch,
+                      version,
+                      rule,
+                      batch.equals(lastBatchesByRollbackVersion.get(version))));
+        });
     history.freezeBatches.forEach(
         batch -> addChange(batch, (run, _) -> run.reference.setFrozen(true)));
     history.unfreezeBatches.forEach(
@@ -101,7 +113,7 @@ final class ReplayedRun {
     for (Map.Entry<Long, Change> change = changesByBatch.ceilingEntry(nextChangeBatch);
         change != null && change.getKey() < batch;
         change = changesByBatch.ceilingEntry(nextChangeBatch)) {
-      applyChange(change.getValue());
+      applyChange(change.getValue(), importBatches.contains(change.getKey()));
       nextChangeBatch = change.getKey() + 1;
       completeVersion();
     }
@@ -176,23 +188,32 @@ final class ReplayedRun {
     }
   }
 
-  private void applyChange(Change change) {
+  /** The command converts an import, so its rule is independent of the cluster version. */
+  private void applyChange(Change change, boolean isImport) {
     for (RunCandidate candidate : List.copyOf(candidates)) {
-      RunCandidate copy = candidate.copyCandidate();
+      if (isImport || !candidate.isUpgraded) {
+        RunCandidate copy = candidate.copyCandidate();
+        change.applyChange(copy, ConversionRule.SQUARED_SUMS);
+        candidates.add(copy);
+      }
       change.applyChange(candidate, ConversionRule.WHOLE_STATE);
-      change.applyChange(copy, ConversionRule.SQUARED_SUMS);
-      candidates.add(copy);
+      candidate.isUpgraded |= !isImport;
     }
   }
 
   /** Merges equal candidates, and saves a version that a rollback needs. */
   private void completeVersion() {
     for (int index = candidates.size() - 1; index > 0; index--) {
-      if (candidates.subList(0, index).stream().anyMatch(candidates.get(index)::hasSameState)) {
+      RunCandidate later = candidates.get(index);
+      Optional<RunCandidate> equal =
+          candidates.subList(0, index).stream().filter(later::hasSameState).findFirst();
+      if (equal.isPresent()) {
+        equal.get().isUpgraded &= later.isUpgraded;
         candidates.remove(index);
       }
     }
-    if (rollbackVersions.contains(candidates.getFirst().reference.getModel().getVersion())) {
+    if (lastBatchesByRollbackVersion.containsKey(
+        candidates.getFirst().reference.getModel().getVersion())) {
       candidates.forEach(RunCandidate::saveRollbackTarget);
     }
   }

@@ -15,6 +15,10 @@ final class RunCandidate {
   private record RollbackTarget(Model model, Job job) {}
 
   final ReferenceRun reference;
+
+  /** Whether a change has shown cluster version 6, which a cluster never leaves. */
+  boolean isUpgraded;
+
   private final Map<Long, RollbackTarget> targetsByVersion = new HashMap<>();
 
   RunCandidate(ReferenceRun reference) {
@@ -24,6 +28,7 @@ final class RunCandidate {
   RunCandidate copyCandidate() {
     RunCandidate copy = new RunCandidate(reference.copyRun());
     copy.targetsByVersion.putAll(targetsByVersion);
+    copy.isUpgraded = isUpgraded;
     return copy;
   }
 
@@ -40,8 +45,10 @@ final class RunCandidate {
         _ -> new RollbackTarget(model.detachTable(), reference.getLearner().getJob()));
   }
 
-  void rollBackModel(long batch, long version, ConversionRule rule) {
-    RollbackTarget target = targetsByVersion.get(version);
+  /** The last rollback to a version releases it, so that candidates can become equal again. */
+  void rollBackModel(long batch, long version, ConversionRule rule, boolean isLastUse) {
+    RollbackTarget target =
+        isLastUse ? targetsByVersion.remove(version) : targetsByVersion.get(version);
     if (target == null) {
       throw new IllegalArgumentException(
           "the replay has not computed version %d before the rollback at batch %d; pass a --model from before that version or after the rollback"
