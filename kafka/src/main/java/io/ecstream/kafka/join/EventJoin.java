@@ -11,12 +11,13 @@ import org.jspecify.annotations.Nullable;
  * Matches the event, the result and the label of an event_id, in any order of arrival.
  *
  * <p>The id's first record opens an {@link EventSlot} for one window, and the last of the three
- * writes the labelled event. A slot that has had an event or a conflict stays for a second window,
- * in which it still detects repeats and conflicts.
+ * completes the match. A slot that has had an event or a conflict stays for a second window, in
+ * which it still detects repeats and conflicts.
  *
- * <p>Records whose timestamps are more than a window apart may belong to two uses of the id, which
- * a backlog or downtime has brought together. Their match waits for a barrier. Every record that
- * Kafka had is then read, so a second event has caused its conflict.
+ * <p>A match waits for a barrier. Every record that Kafka had is then read, so a second event of
+ * the id has caused its conflict.
+ *
+ * <p>A result can be late by any time, so an id is remembered for as long as one is missing.
  */
 record EventJoin(JoinState state, JoinOptions options, JoinOutput output) {
   private static final String UNIQUE_ID_ADVICE =
@@ -46,7 +47,15 @@ record EventJoin(JoinState state, JoinOptions options, JoinOutput output) {
     }
     if (slot.arrivalNanos == 0) {
       slot.arrivalNanos = state.addArrival(slot.key, ByteString.EMPTY);
+      slot.stream = null; // An earlier use of the id can have been in another stream.
     }
+    // The cluster also scores the events that the join ignores or rejects.
+    slot.missingResultCount +=
+        switch (input.kind()) {
+          case EVENT, FEATURELESS_EVENT -> 1;
+          case RESULT -> -1;
+          default -> 0;
+        };
     if (!slot.acceptsStream(input.stream())) {
       rejectInput(
           slot,
@@ -57,7 +66,6 @@ record EventJoin(JoinState state, JoinOptions options, JoinOutput output) {
       if (input.stream() != null && slot.status != Status.MIGRATED_TO_GROUP) {
         slot.stream = input.stream();
       }
-      slot.addTimestamp(input.source().timestampMillis());
       switch (input.kind()) {
         case EVENT, FEATURELESS_EVENT -> addEvent(slot, input);
         case RESULT -> addResult(slot, input);
@@ -69,12 +77,10 @@ record EventJoin(JoinState state, JoinOptions options, JoinOutput output) {
     storeSlot(slot);
   }
 
-  /** Writes or defers the labelled event if {@code slot} is complete, and stores the slot. */
+  /** Stores {@code slot}. If it is complete, its match becomes due with the next barrier. */
   void storeSlot(EventSlot slot) {
-    if (slot.isReadyToWrite() && slot.spansMoreThan(options.window())) {
+    if (slot.isReadyToWrite()) {
       state.addPendingArrival(slot.key);
-    } else if (slot.isReadyToWrite()) {
-      writeMatch(slot);
     }
     state.writeRecord(slot.key, slot.toBytes());
   }
@@ -124,7 +130,8 @@ record EventJoin(JoinState state, JoinOptions options, JoinOutput output) {
       }
     }
     if (slot.isInSecondWindow || (slot.status == Status.EXPIRED && !slot.hasEvent)) {
-      state.writeRecord(slot.key, null);
+      state.writeRecord(
+          slot.key, slot.missingResultCount > 0 ? slot.createRemainder().toBytes() : null);
     } else {
       slot.isInSecondWindow = true;
       slot.arrivalNanos = state.addArrival(slot.key, ByteString.EMPTY);
@@ -156,7 +163,7 @@ record EventJoin(JoinState state, JoinOptions options, JoinOutput output) {
       state.incrementCounter(JoinCounter.DUPLICATE_RESULTS);
     } else {
       slot.hasResult = true;
-      slot.prediction = result.value();
+      slot.prediction = slot.followsMissingResult ? Double.NaN : result.value();
     }
   }
 

@@ -5,7 +5,6 @@ import com.google.common.io.ByteArrayDataOutput;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +25,8 @@ final class EventSlot {
     MIGRATED_TO_GROUP
   }
 
+  private static final int UNUSED_BYTES = 2 * Long.BYTES;
+
   /** The key in the store, which is not part of the stored value. */
   final ByteString key;
 
@@ -34,7 +35,7 @@ final class EventSlot {
   /** The slot only detects repeats and conflicts, and is deleted at the end of this window. */
   boolean isInSecondWindow;
 
-  /** The start of the current window, and the key of the slot's arrival. */
+  /** The start of the current window, and the key of the slot's arrival. 0 without one. */
   long arrivalNanos;
 
   /** Null until a record names the stream. */
@@ -44,16 +45,17 @@ final class EventSlot {
   long eventHash;
   boolean hasResult;
 
-  /** NaN without a result, and for a migrated event whose result is uncertain. */
+  /** NaN without a result, and if the result may be that of another event. */
   double prediction = Double.NaN;
 
   /** NaN without a label. */
   double label = Double.NaN;
 
-  /** The range of the Kafka timestamps of the slot's records. It is empty without a record. */
-  private long minTimestampMillis = Long.MAX_VALUE;
+  /** The id's events minus its results, with repeats, and with the events of earlier slots. */
+  int missingResultCount;
 
-  private long maxTimestampMillis = Long.MIN_VALUE;
+  /** An event of an earlier slot had no result, so any result of this slot may be that one. */
+  boolean followsMissingResult;
 
   EventSlot(ByteString key) {
     this.key = key;
@@ -77,14 +79,21 @@ final class EventSlot {
     return status == Status.WAITING && hasEvent && hasResult && hasLabel();
   }
 
-  void addTimestamp(long timestampMillis) {
-    minTimestampMillis = Math.min(minTimestampMillis, timestampMillis);
-    maxTimestampMillis = Math.max(maxTimestampMillis, timestampMillis);
+  /** For a slot that was stored without a count. Only a known event has a hash. */
+  int countOwnMissingResults() {
+    if (!hasEvent) {
+      return hasResult ? -1 : 0;
+    }
+    return eventHash != 0 && !hasResult ? 1 : 0;
   }
 
-  boolean spansMoreThan(Duration duration) {
-    return maxTimestampMillis > minTimestampMillis
-        && maxTimestampMillis - minTimestampMillis > duration.toMillis();
+  /** Returns the slot that remains until the missing results arrive. It has no window. */
+  EventSlot createRemainder() {
+    EventSlot remainder = new EventSlot(key);
+    remainder.stream = stream;
+    remainder.missingResultCount = missingResultCount;
+    remainder.followsMissingResult = true;
+    return remainder;
   }
 
   boolean acceptsStream(@Nullable String otherStream) {
@@ -103,8 +112,9 @@ final class EventSlot {
     output.writeBoolean(hasResult);
     output.writeDouble(prediction);
     output.writeDouble(label);
-    output.writeLong(minTimestampMillis);
-    output.writeLong(maxTimestampMillis);
+    output.write(new byte[UNUSED_BYTES]);
+    output.writeInt(missingResultCount);
+    output.writeBoolean(followsMissingResult);
     return output.toByteArray();
   }
 
@@ -120,8 +130,12 @@ final class EventSlot {
     slot.hasResult = input.get() != 0;
     slot.prediction = input.getDouble();
     slot.label = input.getDouble();
-    slot.minTimestampMillis = input.getLong();
-    slot.maxTimestampMillis = input.getLong();
+    if (input.position(input.position() + UNUSED_BYTES).hasRemaining()) {
+      slot.missingResultCount = input.getInt();
+      slot.followsMissingResult = input.get() != 0;
+    } else {
+      slot.missingResultCount = slot.countOwnMissingResults();
+    }
     return slot;
   }
 }

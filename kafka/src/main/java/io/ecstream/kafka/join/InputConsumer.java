@@ -87,10 +87,9 @@ final class InputConsumer extends KafkaConsumer<byte[], byte[]> {
       checkTopicIds(records.nextOffsets().keySet());
       checkEpochs(records);
       checkGaps(records);
-      // A record that was written after a job update must be decoded with the new job.
-      if (records.partitions().stream()
-          .map(TopicPartition::topic)
-          .anyMatch(inputs::containsTopic)) {
+      // A record that was written after a job update must be decoded with the new job. Likewise
+      // for the matches that a barrier releases, also in a process without an input partition.
+      if (!records.isEmpty()) {
         jobs.refreshFormat();
       }
       return records;

@@ -11,7 +11,6 @@ import io.ecstream.kafka.format.JoinJson;
 import io.ecstream.kafka.join.JoinInput.Kind;
 import io.ecstream.protocol.EventValidator;
 import io.ecstream.protocol.InvalidEventException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.zip.CRC32;
@@ -116,9 +115,8 @@ final class InputDecoder {
     if (value.length > maxInputBytes / MAX_JSON_GROWTH_FACTOR) {
       checkRecordSize(json.addLabel(value, 0, Double.NaN).length);
     }
-    Kind kind = isFeatureless(event, key, value) ? Kind.FEATURELESS_EVENT : Kind.EVENT;
     long hash = EventSlot.computeEventHash(event.stream(), Objects.requireNonNull(source.value()));
-    JoinInput input = new JoinInput(kind, id, "", event.stream(), Double.NaN, hash, source);
+    JoinInput input = new JoinInput(Kind.EVENT, id, "", event.stream(), Double.NaN, hash, source);
     String labelId = json.decodeLabelId(value);
     if (labelId == null) {
       return List.of(input);
@@ -133,19 +131,6 @@ final class InputDecoder {
             Double.NaN,
             hash,
             source.omitContent()));
-  }
-
-  /** An import refuses such an event with a label. It is kept to take its result and its label. */
-  private boolean isFeatureless(Event event, byte @Nullable [] key, byte[] value) {
-    if (!Arrays.stream(event.features()).allMatch(Double::isNaN)) {
-      return false;
-    }
-    try {
-      events.decodeEvent(key, json.addLabel(value, 0, Double.NaN));
-      return false;
-    } catch (InvalidEventException _) {
-      return true;
-    }
   }
 
   /**

@@ -24,7 +24,7 @@ public enum JoinCounter {
   CONFLICTING_EVENTS,
   /** Kept events that were dropped, because the records of their id contradict each other. */
   AMBIGUOUS_EVENTS,
-  /** Labelled events of an earlier release's state whose served prediction is unknown. */
+  /** Labelled events whose result may be that of another event with their id. */
   AMBIGUOUS_PREDICTIONS,
   /** Events that were dropped at their label, because all their features are missing. */
   FEATURELESS_EVENTS

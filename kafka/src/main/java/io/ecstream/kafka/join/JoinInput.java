@@ -24,7 +24,7 @@ record JoinInput(
   /** The ordinals are stored. */
   enum Kind {
     EVENT,
-    /** An event that an import would refuse with a label. It is matched, but not written. */
+    /** Only in stored inputs: an event without feature values, which is matched but not written. */
     FEATURELESS_EVENT,
     RESULT,
     /** A label that names an event_id. */

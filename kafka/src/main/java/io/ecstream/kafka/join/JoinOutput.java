@@ -5,7 +5,7 @@ import com.google.protobuf.ByteString;
 /** Receives what the join's rules produce. */
 interface JoinOutput {
   /**
-   * Writes a labelled event, and counts it.
+   * Writes and counts a labelled event, unless an import would refuse it.
    *
    * @param json empty for an event without features, which is only counted
    * @param servedPrediction NaN if it is unknown

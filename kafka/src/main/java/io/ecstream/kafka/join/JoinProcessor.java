@@ -3,7 +3,6 @@ package io.ecstream.kafka.join;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
-import io.ecstream.kafka.format.JoinJson;
 import io.ecstream.kafka.join.ArrivalQueue.Arrival;
 import io.ecstream.kafka.join.JoinInput.Kind;
 import io.ecstream.protocol.InvalidEventException;
@@ -39,7 +38,7 @@ final class JoinProcessor implements Processor<byte[], byte[], Route, byte[]>, J
   /** Leaves a part of each tick interval to the inputs. */
   private static final Duration MAX_WORK_TIME = Duration.ofMillis(200);
 
-  private final FormatCache<JoinJson> json;
+  private final FormatCache<OutputEncoder> encoders;
   private final JoinOptions options;
   private final JoinServices services;
   private final long workNanos;
@@ -73,9 +72,7 @@ final class JoinProcessor implements Processor<byte[], byte[], Route, byte[]>, J
   private long previousBarrierNanos;
 
   JoinProcessor(JoinOptions options, JoinServices services) {
-    this.json =
-        new FormatCache<>(
-            services.latestFormat(), format -> new JoinJson(format.names().getJob(), format));
+    this.encoders = new FormatCache<>(services.latestFormat(), OutputEncoder::new);
     this.options = options;
     this.services = services;
     this.workNanos =
@@ -119,13 +116,22 @@ final class JoinProcessor implements Processor<byte[], byte[], Route, byte[]>, J
 
   @Override
   public void writeEvent(String stream, ByteString event, double label, double servedPrediction) {
-    if (event.isEmpty()) {
+    byte[] key = stream.getBytes(UTF_8);
+    byte[] value;
+    try {
+      value =
+          event.isEmpty()
+              ? null
+              : encoders.getValue().encodeEvent(key, event.toByteArray(), label, servedPrediction);
+    } catch (InvalidEventException e) {
+      rejectStoredEvent(ByteString.copyFrom(key), event, e);
+      return;
+    }
+    if (value == null) {
       state.incrementCounter(JoinCounter.FEATURELESS_EVENTS);
       return;
     }
-    forwardRecord(
-        new Route(Route.Destination.OUTPUT_TOPIC, stream.getBytes(UTF_8)),
-        json.getValue().addLabel(event.toByteArray(), label, servedPrediction));
+    forwardRecord(new Route(Route.Destination.OUTPUT_TOPIC, key), value);
     state.incrementCounter(JoinCounter.LABELLED_EVENTS);
     if (Double.isNaN(servedPrediction)) {
       state.incrementCounter(JoinCounter.AMBIGUOUS_PREDICTIONS);
@@ -149,6 +155,14 @@ final class JoinProcessor implements Processor<byte[], byte[], Route, byte[]>, J
     if (context != null) {
       services.counters().removeCounts(context.taskId());
     }
+  }
+
+  /** The state has neither the event's partition and offset nor its headers. */
+  private void rejectStoredEvent(ByteString key, ByteString event, InvalidEventException fault) {
+    sourceHeaders = new RecordHeaders();
+    rejectRecord(
+        new SourceRecord(options.topics().events(), -1, -1, 0, key, event),
+        "a waiting event with its label is invalid under the current job: " + fault.getReason());
   }
 
   private void handleTick() {

@@ -151,6 +151,9 @@ record StateMigration(
         }
       }
     }
+    // An entry of missing results does not have their number.
+    slot.followsMissingResult = !filterEntries(entries, Kind.MISSING_RESULTS).isEmpty();
+    slot.missingResultCount = (slot.followsMissingResult ? 1 : 0) + slot.countOwnMissingResults();
     events.storeSlot(slot);
   }
 

@@ -12,6 +12,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ecstream.testing.ExpectedFailure;
 import java.util.Map;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -118,6 +119,18 @@ class IdConflictTest extends TopologyFixture {
     sendScoredEvent("a", "p", 2);
 
     assertThat(readOutput()).containsExactly(formatOutput("a", "p", 2, 1, 0.2));
+  }
+
+  @Test
+  @ExpectedFailure("the join writes a match before the window of its label has ended")
+  void givesALabelThatPrecedesItsEventToNoEarlierEvent() {
+    startJoin(1, true);
+    sendScoredEvent("a", "p", 1);
+    sendLabel("p", 1);
+    advanceClock(WINDOW_SECONDS / 2);
+    sendScoredEvent("a", "p", 2);
+
+    assertThat(readOutput()).doesNotContain(formatOutput("a", "p", 1, 1, 0.1));
   }
 
   @Test

@@ -30,13 +30,55 @@ class JoinBacklogTest extends TopologyFixture {
             formatOutput("a", "label", 1, 1, 0.1), formatOutput("a", "result", 2, 1, 0.2));
   }
 
+  /** The label belongs to the second event, which Kafka has and the join has not read. */
   @Test
-  void writesAnEventWhileAnInputHasABacklog() {
-    startJoin(1, false);
+  void writesNoEventWithTheLabelOfAnUnreadEventOfTheSameWindow() {
+    startJoin(1, true);
     sendScoredEvent("a", "p", 1);
     sendLabel("p", 1);
+    passRequestedBarrier(); // It was requested before these records.
+    sendScoredEvent("a", "p", 2);
 
-    assertThat(readOutputWithoutBarrier()).containsExactly(formatOutput("a", "p", 1, 1, 0.1));
+    assertThat(readOutput()).isEmpty();
+    assertThat(readNonzeroCounters()).containsEntry(JoinCounter.AMBIGUOUS_EVENTS, 1L);
+  }
+
+  /** The result of the first event arrives {@code leadSeconds} before the second event. */
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 1})
+  void givesALateResultToNoLaterEvent(int leadSeconds) {
+    startJoin(1, false);
+    sendEvent("a", "p", 1);
+    advanceClock(5 * WINDOW_SECONDS);
+    if (leadSeconds > 0) {
+      sendResult("a", "p", 0.1);
+      advanceClock(leadSeconds);
+    }
+    sendEvent("a", "p", 2);
+    sendLabel("p", 1);
+    if (leadSeconds < 0) {
+      advanceClock(-leadSeconds);
+      sendResult("a", "p", 0.1);
+    }
+
+    assertThat(readOutput()).containsExactly("a {'parcel':'p','x':2,'late':1}");
+    assertThat(readNonzeroCounters()).containsEntry(JoinCounter.AMBIGUOUS_PREDICTIONS, 1L);
+    sendResult("a", "p", 0.2);
+    advanceClock(2 * WINDOW_SECONDS + 3);
+    assertStoresAreEmpty();
+  }
+
+  @Test
+  void givesTheLateResultOfARepeatedEventToNoLaterEvent() {
+    startJoin(1, false);
+    sendScoredEvent("a", "p", 1);
+    sendEvent("a", "p", 1);
+    advanceClock(2 * WINDOW_SECONDS + 3);
+    sendEvent("a", "p", 2);
+    sendLabel("p", 1);
+    sendResult("a", "p", 0.1);
+
+    assertThat(readOutput()).containsExactly("a {'parcel':'p','x':2,'late':1}");
   }
 
   /** The backlog has both uses of the id, and the unread record is the event of {@code lastUse}. */

@@ -3,6 +3,7 @@ package io.ecstream.kafka.join;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.kafka.format.EventFormat;
+import io.ecstream.protocol.v1.JobDescription;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -31,11 +32,44 @@ class JoinFormatTest extends TopologyFixture {
       sendRecord("events", "a", "{'parcel':'%s','x':null}".formatted(id));
       sendResult("a", id, 0.1);
       sendLabel(id, 1);
+      passBarrier();
     }
 
     assertThat(readOutput())
         .containsExactly("a {'parcel':'allowed','x':null,'late':1,'served_prediction':0.1}");
     assertThat(readNonzeroCounters()).containsEntry(JoinCounter.FEATURELESS_EVENTS, 1L);
+  }
+
+  @Test
+  void dropsAnEventWhoseOnlyFeatureValueIsItsStream() {
+    var stream =
+        JobDescription.Feature.newBuilder()
+            .setName("depot=a")
+            .setColumn("depot")
+            .setCategory("a")
+            .setScale(1);
+    format = createFormat(JOB.toBuilder().addFeatures(stream).build());
+    startJoin(1, false);
+    sendRecord("events", "a", "{'parcel':'p','x':null}");
+    sendResult("a", "p", 0.1);
+    sendLabel("p", 1);
+
+    assertThat(readOutput()).isEmpty();
+    assertThat(readNonzeroCounters()).containsEntry(JoinCounter.FEATURELESS_EVENTS, 1L);
+  }
+
+  @Test
+  void reportsAWaitingEventThatAJobUpdateHasMadeInvalid() {
+    startJoin(1, true);
+    sendRecord("events", "a", "{'parcel':'p','x':1,'y':'text'}");
+    sendResult("a", "p", 0.1);
+    var added = JobDescription.Feature.newBuilder().setName("y").setScale(1);
+    format = createFormat(JOB, JOB.toBuilder().addFeatures(added).build());
+    sendLabel("p", 1);
+
+    assertThat(readOutput()).isEmpty();
+    assertThat(readDeadLetters()).hasSize(1);
+    assertThat(skippedRecords).singleElement().asString().contains("current job", "'y'");
   }
 
   @Test

@@ -19,7 +19,7 @@ class LabelGroupTest extends TopologyFixture {
     sendGroupLabel("box", 1);
     sendScan("a", "3", "box", 3);
 
-    assertThat(readOutputWithoutBarrier())
+    assertThat(readOutput())
         .containsExactly(
             formatScanOutput("a", "1", "box", 1, 1),
             formatScanOutput("b", "2", "box", 2, 1),

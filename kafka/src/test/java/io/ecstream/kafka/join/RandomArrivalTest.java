@@ -26,23 +26,24 @@ class RandomArrivalTest extends TopologyFixture {
   private record Input(
       String topic, String stream, @Nullable String id, @Nullable String labelId, int value) {}
 
+  /** With a barrier after each record, every prefix that has a match writes it. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
   void writesTheEventsOfTheReference(long seed) {
     Random random = new Random(seed);
+    windowSeconds = 250; // Each barrier takes a tick of 250 ms.
     List<Input> inputs = startJoinAndShuffleInputs(seed, random);
 
     List<String> output = new ArrayList<>();
     for (int count = 1; count <= inputs.size(); count++) {
       sendInput(inputs.get(count - 1), WINDOW_SECONDS * 1_000, random);
-      output.addAll(readOutputWithoutBarrier());
+      output.addAll(readOutput());
       if (count % 100 == 0) {
         assertThat(output)
             .containsExactlyInAnyOrderElementsOf(computeOutput(inputs.subList(0, count)));
-        passBarrier();
       }
     }
-    advanceClock(2 * WINDOW_SECONDS + 3);
+    expireIds(inputs, random);
 
     output.addAll(readOutput());
     assertThat(output)
@@ -71,12 +72,23 @@ class RandomArrivalTest extends TopologyFixture {
             .containsAll(computeUncontradictedOutput(sent));
       }
     }
-    advanceClock(2 * WINDOW_SECONDS + 3);
+    expireIds(inputs, random);
 
     assertThat(readOutput()).isEmpty();
     assertThat(computeUncontradictedOutput(inputs)).hasSizeGreaterThan(ID_COUNT / 3);
     assertThat(skippedRecords).isNotEmpty().hasSameSizeAs(readDeadLetters());
     assertStoresAreEmpty();
+  }
+
+  /** The join remembers an id until each of its events has a result. */
+  private void expireIds(List<Input> inputs, Random random) {
+    advanceClock(2 * windowSeconds + 3);
+    for (Input input : inputs) {
+      if (input.topic.equals("events")) {
+        sendInput(new Input("results", input.stream, input.id, null, input.value), 1, random);
+      }
+    }
+    advanceClock(windowSeconds + 3);
   }
 
   private List<Input> startJoinAndShuffleInputs(long seed, Random random) {

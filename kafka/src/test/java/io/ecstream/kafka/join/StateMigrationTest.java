@@ -59,6 +59,7 @@ class StateMigrationTest extends TopologyFixture {
             formatOutput("a", "result", 4, 1, 0.4),
             formatOutput("a", "label", 5, 1, 0.5));
     assertThat(readNonzeroCounters()).containsEntry(JoinCounter.DUPLICATE_EVENTS, 1L);
+    sendResult("a", "scored", 0.1); // The result of the repeated event.
     assertStateExpires();
   }
 
@@ -127,10 +128,10 @@ class StateMigrationTest extends TopologyFixture {
 
     assertThat(readOutput())
         .containsExactly(
-            formatOutput("a", "labelled", 2, 1, 0.2),
-            formatOutput("a", "waiting", 2, 1, 0.2),
             "a {'parcel':'scans','x':3,'late':1}",
             "a {'parcel':'scans','x':2,'late':1}",
+            formatOutput("a", "labelled", 2, 1, 0.2),
+            formatOutput("a", "waiting", 2, 1, 0.2),
             formatOutput("a", "label", 2, 1, 0.2));
     assertStateExpires();
     assertThat(readNonzeroCounters())
@@ -183,7 +184,7 @@ class StateMigrationTest extends TopologyFixture {
     advanceClock(WINDOW_SECONDS - 2);
     sendResult("a", "waiting", 0.1);
     sendLabel("written", 1);
-    sendEvent("a", "written", 2);
+    sendScoredEvent("a", "written", 2);
     advanceClock(4);
 
     assertThat(readNonzeroCounters())
@@ -218,10 +219,10 @@ class StateMigrationTest extends TopologyFixture {
 
     assertThat(readOutput())
         .containsExactly(
-            formatOutput("b", "p", 2, 0, 0.2),
-            formatOutput("a", "p", 1, 1, 0.1),
             "c {'parcel':'p','x':3,'late':0}",
-            "c {'parcel':'p','x':4,'late':0}");
+            "c {'parcel':'p','x':4,'late':0}",
+            formatOutput("b", "p", 2, 0, 0.2),
+            formatOutput("a", "p", 1, 1, 0.1));
     assertStateExpires();
   }
 
@@ -239,17 +240,18 @@ class StateMigrationTest extends TopologyFixture {
   @Test
   void readsRepartitionRecordsOfFormat1() {
     startJoin(1, false);
-    // An unscored event of the stream "a" with the JSON {}, its result 0.5, and the label 1.
+    // An unscored event of the stream "a" with its JSON, its result 0.5, and the label 1.
     for (String record :
         List.of(
-            "0100 0000000000000000 7ff8000000000000 00000001 61 7b7d",
+            "0100 0000000000000000 7ff8000000000000 00000001 61"
+                + HexFormat.of().formatHex(formatEvent("p", 1).toByteArray()),
             "0101 0000000000000000 3fe0000000000000 00000001 61",
             "0104 0000000000000000 3ff0000000000000 ffffffff")) {
       sendToRepartitionTopic("p", HexFormat.of().parseHex(record.replace(" ", "")));
     }
     sendToRepartitionTopic(null, HexFormat.of().parseHex("020000000000000001"));
 
-    assertThat(readOutput()).containsExactly("a {'late':1,'served_prediction':0.5}");
+    assertThat(readOutput()).containsExactly(formatOutput("a", "p", 1, 1, 0.5));
     assertThatThrownBy(() -> sendToRepartitionTopic("p", new byte[] {6}))
         .rootCause()
         .hasMessageContaining("has format 6");

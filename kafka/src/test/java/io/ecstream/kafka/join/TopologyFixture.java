@@ -46,6 +46,7 @@ abstract class TopologyFixture {
   final List<String> skippedRecords = new ArrayList<>();
   @TempDir private Path directory;
   TopologyTestDriver driver;
+  int windowSeconds = WINDOW_SECONDS;
   boolean idsSpanStreams;
   boolean matchesStreams;
   EventFormat format = createFormat(JOB);
@@ -70,7 +71,7 @@ abstract class TopologyFixture {
     JoinOptions options =
         new JoinOptions(
             new JoinOptions.Topics("events", "results", "labels", "output"),
-            Duration.ofSeconds(WINDOW_SECONDS),
+            Duration.ofSeconds(windowSeconds),
             keptShare,
             1,
             matchesStreams,
@@ -102,7 +103,7 @@ abstract class TopologyFixture {
   /** Continues with the stores' content, and the current options. */
   void restartJoin() {
     Map<String, List<KeyValue<Object, Object>>> contents =
-        Maps.toMap(List.of("entries", "arrivals", "counters"), this::readStore);
+        Maps.toMap(List.of("entries", "arrivals", "pending", "counters"), this::readStore);
     driver.close();
     requestedBarriers.clear();
     openDriver(1, false);
