@@ -83,6 +83,7 @@ start_own_brokers() {
     BROKER_SETTINGS="node.id=$((index + 1))
 controller.quorum.voters=1@$BROKER_HOST:$((port + 1))
 transaction.state.log.replication.factor=$REPLICA_COUNT
+min.insync.replicas=$((REPLICA_COUNT > 1 ? 2 : 1))
 ${options[broker-settings]}
 "
     if ((index == 0)); then

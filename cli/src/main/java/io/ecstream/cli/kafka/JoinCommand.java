@@ -80,7 +80,8 @@ final class JoinCommand implements Callable<Integer> {
       names = "--state-directory",
       required = true,
       paramLabel = "DIR",
-      description = "This process's local copy of the state, which Kafka holds too.")
+      description =
+          "This process's working copy of the state, which each start restores from Kafka.")
   private Path stateDirectory;
 
   @Option(

@@ -8,6 +8,6 @@ final class UncleanElectionOption {
   @Option(
       names = "--allow-unclean-election",
       description =
-          "Accept a topic with unclean.leader.election.enable=true, from which Kafka can lose records without a trace.")
+          "Accept a topic with unclean.leader.election.enable=true, and a written one with several replicas and min.insync.replicas=1, from which Kafka can lose records without a trace.")
   boolean allowsUncleanElection;
 }

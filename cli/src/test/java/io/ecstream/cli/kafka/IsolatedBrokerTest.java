@@ -33,6 +33,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The connectors continue without a broker that answers clients but not Kafka's controller. */
 class IsolatedBrokerTest extends JoinFixture {
+  /** The topics have two replicas, and remain writable with one. */
+  private static final String UNCLEAN_OPTION = "--allow-unclean-election";
+
   /** A periodic refresh of a client's metadata can reach the other broker by chance. */
   @BeforeEach
   void disableMetadataRefresh() throws IOException {
@@ -112,7 +115,8 @@ class IsolatedBrokerTest extends JoinFixture {
       brokers.createTopics(Stream.of(resultLeaderId, 1).distinct().toList(), outputTopic);
       var export =
           MonitoredProcess.startConnector(
-              brokers.first(), listExportArguments("--kafka-config=" + propertiesFile));
+              brokers.first(),
+              listExportArguments("--kafka-config=" + propertiesFile, UNCLEAN_OPTION));
       closer.register(export::close);
       produceEvents(1, ByteString.EMPTY);
       export.waitForMetric("position_records", Long.toString(firstOffset + 1));
@@ -150,10 +154,11 @@ class IsolatedBrokerTest extends JoinFixture {
       String errors =
           runForFailure(
               replaceAddress(
-                  listExportArguments(count, "--kafka-config=" + propertiesFile),
+                  listExportArguments(count, UNCLEAN_OPTION, "--kafka-config=" + propertiesFile),
                   brokers.first().address()));
       brokers.blackholeRequests(Set.of());
-      runSuccessfully(replaceAddress(listExportArguments(count), brokers.first().address()));
+      runSuccessfully(
+          replaceAddress(listExportArguments(count, UNCLEAN_OPTION), brokers.first().address()));
 
       assertThat(errors).contains("have not listed topic '%s.position'".formatted(outputTopic));
       assertThat(readFirstPartition(brokers, outputTopic)).hasSize(1);

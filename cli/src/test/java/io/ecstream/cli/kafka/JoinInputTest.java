@@ -3,6 +3,7 @@ package io.ecstream.cli.kafka;
 import static io.ecstream.cli.CommandResult.runSuccessfully;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
 import io.ecstream.cli.JavaProcess;
@@ -14,8 +15,10 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 
 /** Joins of inputs that are unordered, incomplete or oversized. */
@@ -163,6 +166,43 @@ class JoinInputTest extends JoinFixture {
         .isEqualTo("{\"parcel\":2,\"x\":0.25,\"y\":0,\"late\":1,\"served_prediction\":0.25}");
   }
 
+  /**
+   * The label has passed its input topic before the update, so the join reads only its own topics
+   * afterwards, as a process without an input partition does.
+   */
+  @Test
+  void followsAJobUpdateWithoutAFurtherInputRecord() throws Exception {
+    Map<String, Object> settings =
+        Map.of(
+            "bootstrap.servers",
+            broker.address(),
+            "transactional.id",
+            inputTopic,
+            "transaction.timeout.ms",
+            600_000);
+    try (var transactional = createProducer(settings);
+        var _ = startJoin()) {
+      transactional.initTransactions();
+      // An open transaction delays the barrier, and its abort gives the join no record.
+      transactional.beginTransaction();
+      transactional.send(new ProducerRecord<>(labelsTopic, 1, null, "{}")).get();
+      sendScoredEvent(0, "kiel", 1, 0.5);
+      sendLabel(0, null, 1, 1);
+      sendLabel(0, null, 1, 1);
+      sendResult("kiel", 1, 0.5);
+      waitForCounter("duplicate_labels", 1);
+      waitForCounter("duplicate_results", 1);
+      waitForCounter("kept_events", 1);
+      updateColumns("columns: {label: late}");
+      transactional.abortTransaction();
+      waitForOutput(1);
+    } finally {
+      updateColumns("");
+    }
+
+    assertThat(readValues(listPartitions(labelledTopic)).getFirst().has("late")).isTrue();
+  }
+
   @Test
   void writesItsBarriersWithoutTheProducerSettingsOfTheUser() throws Exception {
     Files.writeString(
@@ -177,6 +217,27 @@ class JoinInputTest extends JoinFixture {
 
     assertJoinFails("'" + labelsTopic + "' has unclean", "--allow-unclean-election");
     joinEvent(1, 1, "--allow-unclean-election");
+  }
+
+  @Test
+  void createsAndChecksItsOwnTopicsAgainstUncleanElections() throws Exception {
+    String setting = "unclean.leader.election.enable";
+    joinEvent(1, 1);
+    List<String> topics =
+        admin.listTopics().names().get().stream()
+            .filter(name -> name.startsWith(applicationId + "-"))
+            .toList();
+    for (String topic : topics) {
+      var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+      assertThat(admin.describeConfigs(List.of(resource)).all().get().values())
+          .extracting(config -> config.get(setting))
+          .extracting(ConfigEntry::value, ConfigEntry::source)
+          .containsExactly(tuple("false", ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG));
+      setTopicConfig(topic, Map.of(setting, "true"));
+    }
+
+    assertThat(topics).hasSize(6);
+    assertJoinFails(topics.toArray(String[]::new));
   }
 
   private void updateColumns(String line) throws Exception {

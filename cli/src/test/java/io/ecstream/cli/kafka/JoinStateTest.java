@@ -84,6 +84,30 @@ class JoinStateTest extends JoinFixture {
     }
   }
 
+  /** The other history has as many changes, so its sentinels precede the store's offsets. */
+  @Test
+  void discardsAStateDirectoryWhoseOffsetsAreAtTheEndOfReplacedChangelogs() throws Exception {
+    sendScoredEvents(0, 1);
+    try (var join = startJoinWithState("stale", "1h")) {
+      waitForCounter("kept_events", 1);
+      stopJoin(join);
+    }
+    deleteApplication();
+    deleteRecords(inputTopic, 0, 1);
+    deleteRecords(outputTopic, 0, 1);
+    sendScoredEvents(1, 2);
+    try (var join = startJoinWithState("current", "1h")) {
+      waitForCounter("kept_events", 1);
+      stopJoin(join);
+    }
+    sendLabel(0, null, 0, 1);
+    sendLabel(0, null, 1, 1);
+
+    try (var _ = startJoinWithState("stale", "1h")) {
+      assertThat(waitForOutput(1)).containsExactly("1 0.5 1 0.5");
+    }
+  }
+
   /**
    * The resource has the changelogs that release 0.3.0 wrote for the stream kiel. Id 1 is a scored
    * event, 2 an unscored event, 3 a result, 4 a label, 5 an unscored event with its label, and 6
@@ -144,7 +168,7 @@ class JoinStateTest extends JoinFixture {
   void loadsItsStoredInputsWithoutCreatingATopic() throws Exception {
     var kafka = new KafkaClients(Map.of("bootstrap.servers", broker.address()));
     new GroupInputsTopic(kafka, admin, applicationId, false, _ -> {})
-        .loadInputs(List.of(inputTopic), true, (short) 1);
+        .loadInputs(List.of(inputTopic), true, (short) 1, Map.of());
     Admin adminWithoutController =
         Reflection.newProxy(
             Admin.class,
@@ -155,7 +179,7 @@ class JoinStateTest extends JoinFixture {
 
     var inputs =
         new GroupInputsTopic(kafka, adminWithoutController, applicationId, false, _ -> {})
-            .loadInputs(List.of(inputTopic), false, (short) 1);
+            .loadInputs(List.of(inputTopic), false, (short) 1, Map.of());
 
     assertThat(inputs.containsTopic(inputTopic)).isTrue();
   }

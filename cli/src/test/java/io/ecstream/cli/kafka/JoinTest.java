@@ -51,8 +51,7 @@ class JoinTest extends KafkaFixture {
 
     Path log = directory.resolve("join.log");
     AtomicInteger labelCount = new AtomicInteger();
-    // The second process continues with the first one's local state. The third restores it from
-    // Kafka.
+    // The second process finds the first one's state directory, and the third an empty one.
     for (int killCount = 0; killCount < 2; killCount++) {
       try (var _ = JavaProcess.startCommand(log, listJoinArguments("first-state"))) {
         long targetCount = countOutputOffsets() + 300;

@@ -81,7 +81,8 @@ class LeaderFailureTest extends ExportMarkerFixture {
     waitForTransactionMarkers(List.of(new TopicPartition(topic, 0)));
     moveTopic(topic, 2, 1);
     String logOption = "-Dorg.slf4j.simpleLogger.log.org.apache.kafka.clients.NetworkClient=info";
-    Object[] arguments = listArguments("export", topic, "--subscription=" + topic);
+    Object[] arguments =
+        listArguments("export", topic, "--subscription=" + topic, "--allow-unclean-election");
     try (var _ = JavaProcess.startCommandWithOption(logFile, logOption, arguments)) {
       await().atMost(TIMEOUT).until(() -> cluster.getPosition(topic) == firstOffset + 4);
       sendSignal(secondBroker.process(), "STOP");

@@ -1,11 +1,13 @@
 package io.ecstream.cli.kafka;
 
+import static io.ecstream.cli.CommandResult.runForFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import io.ecstream.cli.JavaProcess;
+import io.ecstream.kafka.BrokerPoller;
 import io.ecstream.kafka.KafkaClients;
 import io.ecstream.kafka.loss.GroupLossDetector;
 import io.ecstream.kafka.loss.LossReporter;
@@ -38,6 +40,7 @@ import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.Test;
@@ -65,6 +68,43 @@ class SecondBrokerTest extends SecondBrokerFixture {
         .content()
         .contains(
             "its replica on broker " + secondBroker.address().replaceFirst(".*:", "localhost:"));
+  }
+
+  @Test
+  void refusesToWriteAReplicatedTopicThatOneReplicaCanAcknowledge() throws Exception {
+    moveTopic(outputTopic, 1, 2);
+    moveTopic(labelledTopic, 1, 2);
+    String problem = "topic '%s' has several replicas and min.insync.replicas=1";
+    for (String topic : List.of(outputTopic, labelledTopic)) {
+      waitForReplicas(topic, 2);
+    }
+
+    assertThat(runForFailure(listExportArguments("--count=0")))
+        .contains(problem.formatted(outputTopic));
+    assertThat(runForFailure(listStateArguments("state", "1h")))
+        .contains(problem.formatted(labelledTopic));
+    assertThat(
+            runForFailure(
+                listImportArguments("--until-end", "--dead-letter-topic=" + labelledTopic)))
+        .contains(problem.formatted(labelledTopic));
+  }
+
+  /** A client asks either broker. */
+  private void waitForReplicas(String topic, int replicaCount) {
+    List<String> addresses = List.of(broker.address());
+    try (var poller =
+        new BrokerPoller(new KafkaClients(Map.of("bootstrap.servers", broker.address())))) {
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThat(poller.fetchMetadata(addresses, addresses, List.of(topic)).values())
+                      .hasSize(2)
+                      .flatMap(MetadataResponse::topicMetadata)
+                      .flatMap(MetadataResponse.TopicMetadata::partitionMetadata)
+                      .hasSize(6)
+                      .allMatch(partition -> partition.replicaIds.size() == replicaCount));
+    }
   }
 
   /** A follower can still have a record that the leader has compacted. */

@@ -71,7 +71,9 @@ public final class KafkaExporter implements AutoCloseable {
   public void runAction() throws InterruptedException {
     TopicDescription topic = KafkaClients.describeTopic(admin, options.topic());
     new CompactionCheck(admin, options.topic()).checkTopic();
-    checkUncleanElection(options.topic());
+    if (!options.allowsUncleanElection()) {
+      UncleanElectionCheck.checkWrittenTopics(admin, List.of(options.topic()));
+    }
     try (DestinationBinding binding = new DestinationBinding(cluster, topic)) {
       switch (options.action()) {
         case ExportOptions.Move _ ->
@@ -101,12 +103,6 @@ public final class KafkaExporter implements AutoCloseable {
     }
   }
 
-  private void checkUncleanElection(String topic) throws InterruptedException {
-    if (!options.allowsUncleanElection()) {
-      UncleanElectionCheck.checkTopics(admin, List.of(topic));
-    }
-  }
-
   /** Checks the destination and the position's owner before {@code task} fences any writer. */
   private void runWithServices(DestinationBinding binding, Task<ExportServices> task)
       throws InterruptedException {
@@ -117,7 +113,6 @@ public final class KafkaExporter implements AutoCloseable {
     PositionOwner owner =
         new PositionOwner(Objects.requireNonNull(cluster.clusterId()), options.subscription());
     PositionTopic positionTopic = PositionTopic.openTopic(kafka, admin, options, owner, listener);
-    checkUncleanElection(positionTopic.getPartition().topic());
     try (PositionReader reader = new PositionReader(kafka, admin, positionTopic)) {
       ExportServices services =
           new ExportServices(

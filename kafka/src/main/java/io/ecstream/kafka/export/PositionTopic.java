@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.ecstream.kafka.ConnectorListener;
 import io.ecstream.kafka.KafkaClients;
 import io.ecstream.kafka.TopicPropagation;
+import io.ecstream.kafka.loss.UncleanElectionCheck;
 import io.ecstream.kafka.sharing.Assignment;
 import java.util.HashMap;
 import java.util.List;
@@ -61,7 +62,7 @@ final class PositionTopic {
       ConnectorListener listener)
       throws InterruptedException {
     PositionTopic namedTopic = new PositionTopic(options.topic(), options.subscription());
-    namedTopic.prepareTopic(kafka, admin, listener);
+    namedTopic.prepareTopic(kafka, admin, options.allowsUncleanElection(), listener);
     if (!options.hasOwnSubscription()) {
       return namedTopic;
     }
@@ -76,13 +77,20 @@ final class PositionTopic {
   }
 
   /** Creates the topic, or checks that the existing one keeps its records. */
-  private void prepareTopic(KafkaClients kafka, Admin admin, ConnectorListener listener)
+  private void prepareTopic(
+      KafkaClients kafka, Admin admin, boolean allowsUncleanElection, ConnectorListener listener)
       throws InterruptedException {
     int resultReplicaCount =
         KafkaClients.countReplicas(KafkaClients.describeTopic(admin, resultTopic));
-    boolean isCreated = createIfAbsent(admin, resultReplicaCount);
+    boolean isCreated = createIfAbsent(admin, resultReplicaCount, allowsUncleanElection);
     // Another process can have created it just now.
     TopicPropagation.waitForTopic(kafka, partition.topic());
+    // Results without a replica already depend on one broker's disk.
+    if (!allowsUncleanElection && resultReplicaCount > 1) {
+      UncleanElectionCheck.checkWrittenTopics(admin, List.of(partition.topic()));
+    } else if (!allowsUncleanElection) {
+      UncleanElectionCheck.checkTopics(admin, List.of(partition.topic()));
+    }
     if (isCreated) {
       return;
     }
@@ -163,14 +171,18 @@ final class PositionTopic {
   }
 
   /** Returns whether this call created the topic. */
-  private boolean createIfAbsent(Admin admin, int resultReplicaCount) throws InterruptedException {
+  private boolean createIfAbsent(Admin admin, int resultReplicaCount, boolean allowsUncleanElection)
+      throws InterruptedException {
     if (KafkaClients.awaitResult(admin.listTopics().names()).contains(partition.topic())) {
       return false;
     }
     int brokerCount = KafkaClients.awaitResult(admin.describeCluster().nodes()).size();
+    NewTopic topic = defineTopic(resultReplicaCount, brokerCount);
+    if (!allowsUncleanElection) {
+      topic.configs().putAll(UncleanElectionCheck.createTopicSettings(resultReplicaCount));
+    }
     try {
-      KafkaClients.awaitResult(
-          admin.createTopics(List.of(defineTopic(resultReplicaCount, brokerCount))).all());
+      KafkaClients.awaitResult(admin.createTopics(List.of(topic)).all());
       return true;
     } catch (TopicExistsException _) {
       return false;

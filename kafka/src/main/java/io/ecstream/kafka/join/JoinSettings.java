@@ -1,6 +1,8 @@
 package io.ecstream.kafka.join;
 
+import com.google.common.collect.Maps;
 import io.ecstream.kafka.KafkaClients;
+import io.ecstream.kafka.loss.UncleanElectionCheck;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -42,13 +44,22 @@ final class JoinSettings {
       String applicationId,
       Path stateDirectory,
       int threadCount,
-      int replicaCount) {
+      int replicaCount,
+      boolean allowsUncleanElection) {
     Map<String, Object> settings = kafka.createSettings();
     settings.keySet().removeIf(JoinSettings::isIgnoredSetting);
     settings.putIfAbsent(StreamsConfig.REPLICATION_FACTOR_CONFIG, replicaCount);
-    // Otherwise every kill discards the local state, and the restart reads a whole window from
-    // Kafka.
-    settings.putIfAbsent(StreamsConfig.TRANSACTIONAL_STATE_STORES_CONFIG, true);
+    if (!allowsUncleanElection) {
+      UncleanElectionCheck.createTopicSettings(
+              Integer.parseInt(
+                  settings
+                      .getOrDefault(StreamsConfig.REPLICATION_FACTOR_CONFIG, replicaCount)
+                      .toString()
+                      .strip()))
+          .forEach((name, value) -> settings.put(StreamsConfig.topicPrefix(name), value));
+    }
+    // A task whose commit fails then discards its stores, as it must after a restore of Kafka.
+    settings.put(StreamsConfig.TRANSACTIONAL_STATE_STORES_CONFIG, false);
     settings.putIfAbsent(StreamsConfig.ROCKSDB_CONFIG_SETTER_CLASS_CONFIG, StoreSettings.class);
     settings.putIfAbsent(StreamsConfig.COMMIT_INTERVAL_MS_CONFIG, 500);
     // The partitions of a killed process are idle for this long; Kafka's default is 45 s.
@@ -70,6 +81,12 @@ final class JoinSettings {
   /** {@code name} can have a prefix, such as {@code main.consumer.} or {@code production.}. */
   private static boolean isIgnoredSetting(String name) {
     return IGNORED_SETTINGS.stream().anyMatch(ignored -> ("." + name).endsWith("." + ignored));
+  }
+
+  /** Returns the settings with which Kafka Streams creates its topics. */
+  static Map<String, String> getTopicSettings(StreamsConfig config) {
+    return Maps.transformValues(
+        config.originalsWithPrefix(StreamsConfig.TOPIC_PREFIX), String::valueOf);
   }
 
   static int getMaxRecordBytes(StreamsConfig config) {

@@ -8,7 +8,6 @@ import io.ecstream.kafka.KafkaClients;
 import io.ecstream.kafka.Progress;
 import io.ecstream.kafka.loss.GroupLossDetector;
 import io.ecstream.kafka.loss.LossReporter;
-import io.ecstream.kafka.loss.UncleanElectionCheck;
 import io.ecstream.kafka.transaction.AbandonedTransactions;
 import io.ecstream.kafka.transaction.GroupInputs;
 import io.ecstream.kafka.transaction.GroupInputsTopic;
@@ -107,19 +106,23 @@ public final class LabelJoin {
     int replicaCount =
         KafkaClients.countReplicas(KafkaClients.describeTopic(admin, options.topics().output()));
     StreamsConfig config =
-        JoinSettings.createConfig(kafka, applicationId, stateDirectory, threadCount, replicaCount);
+        JoinSettings.createConfig(
+            kafka,
+            applicationId,
+            stateDirectory,
+            threadCount,
+            replicaCount,
+            options.allowsUncleanElection());
     List<String> topics = new ArrayList<>(options.topics().listInputs());
     topics.add(options.topics().output());
-    if (!options.allowsUncleanElection()) {
-      for (String topic : topics) {
-        KafkaClients.describeTopic(admin, topic); // Names a topic that does not exist.
-      }
-      UncleanElectionCheck.checkTopics(admin, topics);
-    }
     DeadLetters deadLetters =
         DeadLetters.openTopic(
             admin, deadLetterTopic, topics, JoinSettings.getMaxRecordBytes(config));
-    boolean isFirstStart = new StartCheck(kafka, admin, applicationId, options).checkTopics();
+    StartCheck startCheck = new StartCheck(kafka, admin, applicationId, options);
+    if (!options.allowsUncleanElection()) {
+      startCheck.checkUncleanElection(deadLetterTopic);
+    }
+    boolean isFirstStart = startCheck.checkTopics();
     GroupInputsTopic inputsTopic =
         new GroupInputsTopic(
             kafka, admin, applicationId, options.skipsDeletedRecords(), listener::onSkip);
@@ -127,7 +130,8 @@ public final class LabelJoin {
         inputsTopic.loadInputs(
             options.topics().listInputs(),
             isFirstStart,
-            config.getInt(StreamsConfig.REPLICATION_FACTOR_CONFIG).shortValue());
+            config.getInt(StreamsConfig.REPLICATION_FACTOR_CONFIG).shortValue(),
+            JoinSettings.getTopicSettings(config));
     loadedInputs = inputs;
     List<String> writtenNames = new ArrayList<>(JoinTopology.listInternalTopics(applicationId));
     writtenNames.add(options.topics().output());
@@ -207,7 +211,7 @@ public final class LabelJoin {
       BarrierSender barriers,
       AbandonedTransactions abandoned,
       JoinListener listener)
-      throws IOException, InterruptedException {
+      throws InterruptedException {
     BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
     streams.setUncaughtExceptionHandler(
         failure -> {
@@ -219,7 +223,9 @@ public final class LabelJoin {
         Executors.newThreadPerTaskExecutor(
             Thread.ofPlatform().daemon().name("join-background-", 0).factory());
     try {
-      discardUncheckedState(streams);
+      // Nothing shows whether a store has the changelog's history, which a restore of Kafka
+      // replaces, or whether its files survived a failed sync.
+      streams.cleanUp();
       streams.start();
       background.execute(
           () -> {
@@ -249,17 +255,6 @@ public final class LabelJoin {
       background.shutdownNow();
       streams.close(CLOSE_TIMEOUT);
       clients.detectorsByTopic().values().forEach(GroupLossDetector::close);
-    }
-  }
-
-  /**
-   * The stores of release 0.3.0 have no {@link TombstoneCheck}, so they are restored from Kafka.
-   */
-  private void discardUncheckedState(KafkaStreams streams) throws IOException {
-    Path versionFile = stateDirectory.resolve(applicationId + ".format-2");
-    if (Files.notExists(versionFile)) {
-      streams.cleanUp();
-      Files.createFile(versionFile);
     }
   }
 

@@ -2,6 +2,9 @@ package io.ecstream.kafka.join;
 
 import io.ecstream.kafka.KafkaClients;
 import io.ecstream.kafka.TopicPropagation;
+import io.ecstream.kafka.loss.UncleanElectionCheck;
+import io.ecstream.kafka.transaction.GroupInputsTopic;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
@@ -10,6 +13,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** Detects the situations that Kafka Streams reports obscurely or not at all. */
 record StartCheck(KafkaClients kafka, Admin admin, String applicationId, JoinOptions options) {
@@ -25,6 +29,25 @@ record StartCheck(KafkaClients kafka, Admin admin, String applicationId, JoinOpt
       return false;
     }
     return nextOffsets.isEmpty();
+  }
+
+  /** Applies the {@link UncleanElectionCheck} to every topic of the join that exists. */
+  void checkUncleanElection(@Nullable String deadLetterTopic) throws InterruptedException {
+    for (String topic : options.topics().listInputs()) {
+      KafkaClients.describeTopic(admin, topic); // Names a topic that does not exist.
+    }
+    UncleanElectionCheck.checkTopics(admin, options.topics().listInputs());
+    List<String> topics = new ArrayList<>(JoinTopology.listInternalTopics(applicationId));
+    topics.add(GroupInputsTopic.getPartition(applicationId).topic());
+    topics.retainAll(KafkaClients.awaitResult(admin.listTopics().names()));
+    for (String topic : topics) {
+      TopicPropagation.waitForTopic(kafka, topic); // Another process can have created it just now.
+    }
+    topics.addFirst(options.topics().output());
+    if (deadLetterTopic != null) {
+      topics.add(deadLetterTopic);
+    }
+    UncleanElectionCheck.checkWrittenTopics(admin, topics);
   }
 
   private void checkRepartitionTopic(String topic, boolean hasGroupOffsets)

@@ -61,7 +61,7 @@ public final class GroupInputsTopic {
     this.onSkip = onSkip;
   }
 
-  static TopicPartition getPartition(String groupId) {
+  public static TopicPartition getPartition(String groupId) {
     return new TopicPartition(groupId + "-inputs", 0);
   }
 
@@ -69,14 +69,19 @@ public final class GroupInputsTopic {
    * Compares {@code topics} with the stored inputs, and stores those that are new.
    *
    * @param isFirstStart replaces what a deleted group of the same id has stored
+   * @param topicSettings apply if this call creates the topic
    */
-  public GroupInputs loadInputs(List<String> topics, boolean isFirstStart, short replicaCount)
+  public GroupInputs loadInputs(
+      List<String> topics,
+      boolean isFirstStart,
+      short replicaCount,
+      Map<String, String> topicSettings)
       throws InterruptedException {
     List<TopicDescription> descriptions = new ArrayList<>();
     for (String topic : topics) {
       descriptions.add(KafkaClients.describeTopic(admin, topic));
     }
-    createIfAbsent(replicaCount);
+    createIfAbsent(replicaCount, topicSettings);
     Map<String, Input> inputs = readInputs(isFirstStart ? List.of() : topics);
     for (TopicDescription topic : descriptions) {
       Input stored = inputs.get(topic.name());
@@ -128,14 +133,15 @@ public final class GroupInputsTopic {
     }
   }
 
-  private void createIfAbsent(short replicaCount) throws InterruptedException {
+  private void createIfAbsent(short replicaCount, Map<String, String> topicSettings)
+      throws InterruptedException {
     // Unlike this request, a creation needs Kafka's controller.
     if (KafkaClients.awaitResult(admin.listTopics().names()).contains(partition.topic())) {
       return;
     }
-    NewTopic topic =
-        new NewTopic(partition.topic(), 1, replicaCount)
-            .configs(Map.of(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_COMPACT));
+    Map<String, String> settings = new HashMap<>(topicSettings);
+    settings.put(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_COMPACT);
+    NewTopic topic = new NewTopic(partition.topic(), 1, replicaCount).configs(settings);
     try {
       KafkaClients.awaitResult(admin.createTopics(List.of(topic)).all());
     } catch (TopicExistsException _) {

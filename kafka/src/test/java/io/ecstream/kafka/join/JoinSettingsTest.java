@@ -26,7 +26,7 @@ class JoinSettingsTest {
                 "processing.exception.handler",
                     "org.apache.kafka.streams.errors.LogAndContinueProcessingExceptionHandler"));
 
-    StreamsConfig config = JoinSettings.createConfig(kafka, "join", Path.of("state"), 1, 1);
+    StreamsConfig config = JoinSettings.createConfig(kafka, "join", Path.of("state"), 1, 1, false);
 
     assertThat(config.getMainConsumerConfigs("join", "client", 0))
         .containsEntry("auto.offset.reset", "earliest")
@@ -38,6 +38,22 @@ class JoinSettingsTest {
   }
 
   @Test
+  void createsTopicsThatKafkaDoesNotTruncate() {
+    KafkaClients kafka =
+        new KafkaClients(
+            Map.of(
+                "bootstrap.servers",
+                "localhost:1",
+                "topic.unclean.leader.election.enable",
+                "true"));
+
+    StreamsConfig config = JoinSettings.createConfig(kafka, "join", Path.of("state"), 1, 3, false);
+
+    assertThat(JoinSettings.getTopicSettings(config))
+        .isEqualTo(Map.of("unclean.leader.election.enable", "false", "min.insync.replicas", "2"));
+  }
+
+  @Test
   void fetchesOnlyFromLeaders() {
     KafkaClients kafka =
         new KafkaClients(
@@ -46,7 +62,7 @@ class JoinSettingsTest {
                 "client.rack", "rack1",
                 "main.consumer.client.rack", "rack1"));
 
-    StreamsConfig config = JoinSettings.createConfig(kafka, "join", Path.of("state"), 1, 1);
+    StreamsConfig config = JoinSettings.createConfig(kafka, "join", Path.of("state"), 1, 1, false);
 
     assertThat(config.getMainConsumerConfigs("join", "client", 0)).doesNotContainKey("client.rack");
   }
@@ -54,7 +70,7 @@ class JoinSettingsTest {
   @Test
   void givesEachClientARequestTimeoutOfTenSeconds() {
     KafkaClients kafka = new KafkaClients(Map.of("bootstrap.servers", "unused:1"));
-    StreamsConfig config = JoinSettings.createConfig(kafka, "join", Path.of("state"), 1, 1);
+    StreamsConfig config = JoinSettings.createConfig(kafka, "join", Path.of("state"), 1, 1, false);
 
     assertThat(
             List.of(

@@ -1,9 +1,7 @@
 package io.ecstream.kafka.join;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.ByteString;
 import java.time.Duration;
 import org.apache.kafka.streams.errors.TaskCorruptedException;
 import org.apache.kafka.streams.processor.TaskId;
@@ -12,7 +10,8 @@ import org.junit.jupiter.api.Test;
 
 /**
  * A store has an event that Kafka's backup lacks. After the restore, another process writes to the
- * changelog, and Kafka Streams applies its records from the store's offset on.
+ * changelog, and Kafka Streams applies its records from the store's offset on. That needs a process
+ * that outlives the restore, since each start deletes the stores.
  */
 class RestoredChangelogTest extends TopologyFixture {
   private static final long OTHER_SENTINEL_KEY = -Long.MAX_VALUE;
@@ -23,25 +22,6 @@ class RestoredChangelogTest extends TopologyFixture {
     applySentinelReplacement(backupSentinelKey);
 
     assertThatThrownBy(this::checkStore).isInstanceOf(TaskCorruptedException.class);
-  }
-
-  /** A limit: the store has the sentinel of the backup, which the other process deletes. */
-  @Test
-  void cannotDetectLessThanOneLostTick() {
-    long backupSentinelKey = sendEventsAroundBackup(Duration.ZERO);
-    applySentinelReplacement(backupSentinelKey);
-
-    assertThatCode(this::checkStore).doesNotThrowAnyException();
-  }
-
-  /** A limit: the other process's last sentinel precedes the store's offset. */
-  @Test
-  void cannotDetectAStoreWhoseOffsetIsWithinTheLastTickOfTheChangelog() {
-    sendEventsAroundBackup(Duration.ofMillis(250));
-    new ArrivalQueue(getStore())
-        .putArrival(Long.MAX_VALUE, ByteString.copyFromUtf8("other"), ByteString.EMPTY);
-
-    assertThatCode(this::checkStore).doesNotThrowAnyException();
   }
 
   /** Returns the key of the backup's sentinel. The lost event follows after {@code delay}. */
