@@ -5,6 +5,7 @@ import static io.ecstream.cli.CommandResult.runForFailure;
 import static io.ecstream.cli.CommandResult.runSuccessfully;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.client.Event;
@@ -15,9 +16,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reconciliations of a topic, in which an export could lose or repeat results. */
 class ExportReconciliationTest extends KafkaFixture {
@@ -130,6 +135,72 @@ class ExportReconciliationTest extends KafkaFixture {
     assertThat(readEventIds()).isEmpty();
     produceEvents(2, ByteString.EMPTY);
     assertThat(listEventIds(exportRemainingResults())).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void writesNoSecondResultAfterKafkaHasDeletedTheFirstAndThePosition() throws Exception {
+    produceEvents(1, ByteString.EMPTY);
+    sendOwnResult(readResults(1).getFirst());
+    deleteFirstResult();
+    admin.deleteTopics(List.of(outputTopic + ".position")).all().get();
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> !admin.listTopics().names().get().contains(outputTopic + ".position"));
+
+    assertThat(runForFailure(listExportArguments("--reconcile"))).contains("Kafka has deleted");
+    assertThat(readEventIds()).isEmpty();
+  }
+
+  /** A lagging export has written a consumed result after another export's unconsumed one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void needsEvidenceOfADeletionForEachShardThatItWrites(boolean isSameShard) throws Exception {
+    String laggingStream = findStream(0);
+    String leadingStream = findStream(isSameShard ? 0 : 1);
+    try (Producer client = cluster.openProducer(outputTopic)) {
+      client.send(Event.createUnlabelled(laggingStream, 0, 0, 0)).get();
+      Result consumed = readResults(1).getFirst();
+      consumeResults(outputTopic);
+      runSuccessfully(
+          "subscription", "divide", cluster.getConfigOption(), outputTopic, "--shards=8");
+      client.send(Event.createUnlabelled(leadingStream, 1, 0, 0)).get();
+      // Within one shard, the deleted result is an earlier one.
+      long deletedOffset = isSameShard ? firstOffset : firstOffset + 1;
+      sendOwnResult(
+          new Result(deletedOffset, 0, 0, leadingStream, isSameShard ? 9 : 1, Double.NaN, 0.5));
+      sendOwnResult(consumed);
+    }
+    // The position has no result, as after a skipped offset.
+    var position =
+        new ProducerRecord<>(
+            outputTopic + ".position",
+            null,
+            outputTopic,
+            new String(ResultJson.encodeOffset(firstOffset + 1), UTF_8),
+            listOwnerHeaders(outputTopic));
+    producer.send(position).get();
+    deleteFirstResult();
+
+    if (isSameShard) {
+      runSuccessfully(listExportArguments("--reconcile"));
+      assertThat(readEventIds()).containsExactly(0L, 1L);
+    } else {
+      assertThat(runForFailure(listExportArguments("--reconcile"))).contains("Kafka has deleted");
+      assertThat(readEventIds()).containsExactly(0L);
+    }
+  }
+
+  /** Returns a stream of partition 0 and {@code shard}. */
+  private static String findStream(int shard) {
+    return Stream.iterate(0, index -> index + 1)
+        .map(index -> "stream-" + index)
+        .filter(
+            name -> {
+              int hash = Utils.toPositive(Utils.murmur2(name.getBytes(UTF_8)));
+              return hash % 3 == 0 && hash % 8 == shard;
+            })
+        .findFirst()
+        .orElseThrow();
   }
 
   @Test

@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 
@@ -108,7 +109,7 @@ final class Reconciler {
     ConnectorListener listener = services.listener();
     // A run without an unmatched result writes none, so it cannot repeat one.
     if (Arrays.stream(exportedCounts).sum() < eventHashes.length) {
-      retentionCheck.checkTopic(services.admin());
+      retentionCheck.checkTopic(services.admin(), this::forEachUnmatchedKey);
     }
     SubscriptionPart part = services.subscription().openShards(subscription, Assignment.ALL);
     try (Subscriber subscriber = Subscriber.open(cluster, part, firstOffset, "")) {
@@ -164,21 +165,42 @@ final class Reconciler {
 
   /** Returns the last result, as the value of a position. */
   private byte[] hashClusterResults() throws InterruptedException {
-    byte[] lastResult = ResultJson.encodeOffset(firstOffset - 1);
     ImmutableLongArray.Builder hashes = ImmutableLongArray.builder();
+    byte[] lastResult = readClusterResults(record -> hashes.add(hashEvent(record.value())));
+    eventHashes = hashes.build().toArray();
+    Arrays.sort(eventHashes);
+    exportedCounts = new int[eventHashes.length];
+    return lastResult;
+  }
+
+  private void forEachUnmatchedKey(java.util.function.Consumer<byte[]> action)
+      throws InterruptedException {
+    var _ =
+        readClusterResults(
+            record -> {
+              long hash = hashEvent(record.value());
+              if (hasUnmatchedResult(hash, findFirstIndex(hash))) {
+                action.accept(record.key());
+              }
+            });
+  }
+
+  /** Returns the last result, as the value of a position. */
+  private byte[] readClusterResults(
+      java.util.function.Consumer<ProducerRecord<byte[], byte[]>> action)
+      throws InterruptedException {
+    byte[] lastResult = ResultJson.encodeOffset(firstOffset - 1);
     SubscriptionPart part = ExportSubscription.selectForInspection(subscription);
     try (Subscriber subscriber = Subscriber.open(cluster, part, firstOffset, "")) {
       ResultRecords records = createRecords(subscriber, _ -> false);
       while (!records.isExhausted()) {
         if (records.pollRecords(POLL_TIMEOUT)) {
-          lastResult = records.takeRecord().value();
-          hashes.add(hashEvent(lastResult));
+          ProducerRecord<byte[], byte[]> record = records.takeRecord();
+          lastResult = record.value();
+          action.accept(record);
         }
       }
     }
-    eventHashes = hashes.build().toArray();
-    Arrays.sort(eventHashes);
-    exportedCounts = new int[eventHashes.length];
     return lastResult;
   }
 
@@ -204,7 +226,7 @@ final class Reconciler {
       while (!unreachedEnds.isEmpty()) {
         for (ConsumerRecord<byte[], byte[]> record :
             KafkaClients.pollOrFail(consumer, POLL_TIMEOUT)) {
-          retentionCheck.applyResult(record);
+          retentionCheck.applyResult(record, partitionCount);
           if (isComparable(record)) {
             lostCount += matchResult(record.value()) ? 0 : 1;
             if (ResultJson.decodeOffset(record.value()) > lastOffset) {
@@ -245,17 +267,20 @@ final class Reconciler {
   private boolean matchResult(byte[] result) {
     long hash = hashEvent(result);
     int index = findFirstIndex(hash);
-    if (index == eventHashes.length) {
-      return false;
-    }
-    int unmatchedIndex = index + exportedCounts[index];
-    if (eventHashes[index] != hash
-        || unmatchedIndex == eventHashes.length
-        || eventHashes[unmatchedIndex] != hash) {
+    if (!hasUnmatchedResult(hash, index)) {
       return false;
     }
     exportedCounts[index]++;
     return true;
+  }
+
+  /** {@code index} is the result of {@link #findFirstIndex}. */
+  private boolean hasUnmatchedResult(long hash, int index) {
+    if (index == eventHashes.length || eventHashes[index] != hash) {
+      return false;
+    }
+    int unmatchedIndex = index + exportedCounts[index];
+    return unmatchedIndex < eventHashes.length && eventHashes[unmatchedIndex] == hash;
   }
 
   /** Returns the number of {@link #eventHashes} below {@code hash}. */
