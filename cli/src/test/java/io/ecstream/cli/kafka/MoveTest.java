@@ -12,8 +12,12 @@ import io.ecstream.client.Event;
 import io.ecstream.client.Producer;
 import io.ecstream.client.Result;
 import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -123,6 +127,41 @@ class MoveTest extends KafkaFixture {
 
     assertThat(listEventIds(exportRemainingResults())).containsExactly(0L, 2L);
     assertThat(newCluster.countEvents()).isOne();
+  }
+
+  /** The old import commits a dead letter, and stops before its cursor follows. */
+  @Test
+  void copiesADeadLetterOnceAcrossAMove() throws Exception {
+    String letterTopic = inputTopic + "-invalid";
+    createTopic(letterTopic);
+    String option = "--dead-letter-topic=" + letterTopic;
+    sendEvent(0, 0);
+    runSuccessfully(listImportArguments("--until-end", option));
+    ByteString cursor;
+    String shardId = findShardProducerId();
+    try (Producer shard = cluster.openProducer(shardId)) {
+      cursor = shard.getCursor();
+    }
+    producer.send(new ProducerRecord<>(inputTopic, 0, "kiel", "invalid")).get();
+    runSuccessfully(listImportArguments("--until-end", option));
+    try (Producer shard = cluster.openProducer(shardId)) {
+      shard.commitCursor(cursor);
+    }
+    producer.send(new ProducerRecord<>(inputTopic, 0, "kiel", "later")).get();
+
+    runSuccessfully(listNewArguments("import", inputTopic, getMoveOption(), "--until-end", option));
+
+    assertThat(readRecords(listPartitions(letterTopic)))
+        .extracting(ConsumerRecord::value)
+        .containsExactly("invalid", "later");
+  }
+
+  /** Returns the producer id that has the cursor of partition 0. */
+  private String findShardProducerId() throws Exception {
+    String listing = runSuccessfully("producer", "list", cluster.getConfigOption()).output();
+    Matcher id = Pattern.compile("kafka-" + inputTopic + "/\\w+/shard-0").matcher(listing);
+    assertThat(id.find()).as(listing).isTrue();
+    return id.group();
   }
 
   @Test

@@ -24,8 +24,7 @@ record ImportMove(ClientConfig previousCluster, ClientConfig nextCluster, String
     }
     ImportOrigin origin =
         nextCursors.prepareOrigin(
-            () -> ImportOrigin.createMoved(previousId, moveShards(nextCursors.getTopic(), nextId)),
-            () -> {});
+            () -> moveShards(nextCursors.getTopic(), previousId, nextId), () -> {});
     if (!origin.isMovedFrom(previousId)) {
       throw new IllegalArgumentException(
           "--move-from: cluster %s already has other offsets of producer id '%s'; stop that import, and run 'ecstream producer delete --allow-reuse %2$s' there"
@@ -34,8 +33,8 @@ record ImportMove(ClientConfig previousCluster, ClientConfig nextCluster, String
     return origin;
   }
 
-  /** Returns the final offsets of all shards. */
-  private TopicPosition moveShards(TopicInspector topic, String nextId)
+  /** Returns an origin at the final offsets of all shards. */
+  private ImportOrigin moveShards(TopicInspector topic, String previousId, String nextId)
       throws InterruptedException {
     try (ImportCursors cursors = new ImportCursors(previousCluster, topic, producerId)) {
       cursors.fetchNextOffsets(); // Throws before a producer id of another input is fenced.
@@ -53,7 +52,7 @@ record ImportMove(ClientConfig previousCluster, ClientConfig nextCluster, String
         }
         position.copyShard(cursors.loadShardPosition(origin, moved.position()), shard);
       }
-      return position;
+      return origin.createMoved(previousId, position);
     }
   }
 

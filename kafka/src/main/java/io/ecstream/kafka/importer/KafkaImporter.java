@@ -17,6 +17,7 @@ import io.ecstream.kafka.loss.TopicInspector;
 import io.ecstream.kafka.loss.TopicPosition;
 import io.ecstream.kafka.loss.UncleanElectionCheck;
 import io.ecstream.kafka.sharing.Assignment;
+import io.ecstream.kafka.sharing.GroupId;
 import io.ecstream.kafka.sharing.ShardScheduler;
 import io.ecstream.kafka.sharing.ShardedTask;
 import io.ecstream.protocol.v1.JobDescription;
@@ -84,6 +85,9 @@ public final class KafkaImporter implements AutoCloseable {
     DeadLetters deadLetters =
         DeadLetters.openTopic(
             admin, options.deadLetterTopic(), List.of(options.topic()), kafka.getMaxCopyBytes());
+    if (deadLetters != null && !options.allowsUncleanElection()) {
+      UncleanElectionCheck.checkWrittenTopics(admin, List.of(deadLetters.topic()));
+    }
 
     // Loads the consumer's classes before the other processes stop reading this one's shards.
     kafka.createConsumer().close();
@@ -215,7 +219,7 @@ public final class KafkaImporter implements AutoCloseable {
               kafka::createCopyingProducer,
               kafka::createOffsetConsumer,
               deadLetters,
-              cursors.getGroupId(origin).getShardProducerId(shard),
+              new GroupId(options.producerId(), origin.letterToken()).getShardProducerId(shard),
               format.computeHash());
       ImportServices services =
           new ImportServices(

@@ -25,7 +25,18 @@ class ImportOriginTest {
             "02%sfffffffffffffff5000000000000000305%s010700".formatted(TOPIC_ID_HEX, TOPIC_ID_HEX));
 
     assertThat(ImportOrigin.createAt(3, position).toCursor()).isEqualTo(cursor);
-    assertThat(ImportOrigin.parseCursor(cursor)).hasValue(new ImportOrigin(3, position.toCursor()));
+    assertThat(ImportOrigin.parseCursor(cursor))
+        .hasValue(new ImportOrigin(3, 3, position.toCursor()));
+  }
+
+  @Test
+  void keepsTheLetterTokenThroughEveryMove() {
+    position.addPartition(7);
+    ImportOrigin moved =
+        ImportOrigin.createAt(3, position).createMoved("a", position).createMoved("b", position);
+
+    assertThat(moved.letterToken()).isEqualTo(3);
+    assertThat(ImportOrigin.parseCursor(moved.toCursor())).hasValue(moved);
   }
 
   /** Release 0.3.0 has the same reader of format 2. */
