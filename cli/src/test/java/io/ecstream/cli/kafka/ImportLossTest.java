@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Range;
 import com.google.common.reflect.Reflection;
 import io.ecstream.cli.JavaProcess;
 import io.ecstream.kafka.BrokerPoller;
 import io.ecstream.kafka.KafkaClients;
+import io.ecstream.kafka.loss.GapInspector;
 import io.ecstream.kafka.loss.GroupLossDetector;
 import io.ecstream.kafka.loss.LossReporter;
 import io.ecstream.kafka.loss.TopicInspector;
@@ -17,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -87,6 +90,29 @@ class ImportLossTest extends ImportLossFixture {
           .isInstanceOf(RetriableException.class);
       assertThatThrownBy(() -> detector.checkGaps(0, 0, () -> 0, List.of(), 1))
           .hasMessageContaining("offsets 0 to 0");
+    }
+  }
+
+  /** The consumer has read another replica, which had compacted the committed records. */
+  @Test
+  void reportsAGapAtACommittedRecordButNoneAtAnAbortedOne() throws Exception {
+    sendEvent(0, 0);
+    try (var transactional = createTransactionalProducer()) {
+      transactional.beginTransaction();
+      transactional.send(createRecord(0, 1)).get();
+      transactional.abortTransaction();
+      transactional.beginTransaction();
+      transactional.send(createRecord(0, 3)).get();
+      transactional.commitTransaction();
+    }
+    SecondBrokerFixture.waitForTransactionMarkers(listPartitions(inputTopic));
+    var kafka = new KafkaClients(Map.of("bootstrap.servers", broker.address()));
+    var topic = new TopicInspector(admin, inputTopic, fetchTopicId(inputTopic));
+    List<Range<Long>> gaps =
+        LongStream.range(0, 5).mapToObj(offset -> Range.closedOpen(offset, offset + 1)).toList();
+
+    try (var inspector = new GapInspector(kafka, topic)) {
+      assertThat(inspector.findCompactedGaps(0, gaps)).containsExactly(gaps.get(0), gaps.get(3));
     }
   }
 

@@ -6,12 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.ecstream.cli.JavaProcess;
+import io.ecstream.testing.ExpectedFailure;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -136,6 +141,63 @@ class ImportReplacementTest extends ImportLossFixture {
     sendEvent(0, 0);
     runSuccessfully(listImportArguments("--until-end", "--from=latest"));
     restartWithLog(inputTopic, createLogOfOtherEvents(1, 2));
+
+    assertThat(runForFailure(listImportArguments("--until-end"))).contains("--skip-deleted");
+  }
+
+  /** The backup precedes the deletion, so the restored log has a record below the start offset. */
+  @Test
+  void reportsARecordInPlaceOfADeletedOneBelowItsStartOffset() throws Exception {
+    byte[] otherBytes = createLogOfOtherEvents(1, 2);
+    sendEvent(0, 0);
+    deleteRecords(inputTopic, 0, 1);
+    runSuccessfully(listImportArguments("--until-end"));
+    broker.shutDown();
+    Path segment = findSegmentFile(inputTopic, "log");
+    try (Stream<Path> files = Files.list(segment.getParent())) {
+      for (Path file : files.filter(path -> !path.endsWith("partition.metadata")).toList()) {
+        Files.delete(file);
+      }
+    }
+    Files.write(segment, otherBytes);
+    Files.delete(directory.resolve("data", "log-start-offset-checkpoint"));
+    broker = broker.restart();
+    waitForPartitions(inputTopic);
+
+    assertThat(runForFailure(listImportArguments("--until-end")))
+        .contains("Kafka replaced records below offset 1");
+  }
+
+  /** Event 2 has an offset that the import has passed, and event 3 was at the compared offset. */
+  @Test
+  void refusesToContinueIfKafkaHasCompactedTheComparedRecord() throws Exception {
+    sendEvent(0, 0);
+    sendEvent(0, 1);
+    runSuccessfully(listImportArguments("--until-end"));
+    ByteArrayOutputStream compacted = new ByteArrayOutputStream();
+    for (var batch :
+        MemoryRecords.readableRecords(ByteBuffer.wrap(createLogOfOtherEvents(2, 3, 4))).batches()) {
+      if (batch.baseOffset() != 1) {
+        ByteBuffer bytes = ByteBuffer.allocate(batch.sizeInBytes());
+        batch.writeTo(bytes);
+        compacted.write(bytes.array());
+      }
+    }
+    restartWithLog(inputTopic, compacted.toByteArray());
+
+    assertThat(runForFailure(listImportArguments("--until-end")))
+        .contains("has removed the last record that was read", "--producer-id");
+    runSuccessfully(listImportArguments("--until-end", "--skip-deleted"));
+    assertThat(listEventIds(exportRemainingResults())).containsExactlyInAnyOrder(0L, 1L, 4L);
+  }
+
+  @Test
+  @ExpectedFailure("the log equals that of a partition whose imported records have expired")
+  void reportsUnreadRecordsOfARestoredLogThatStartsAtItsOffset() throws Exception {
+    sendEvent(0, 0);
+    runSuccessfully(listImportArguments("--until-end"));
+    restartWithLog(inputTopic, createLogOfOtherEvents(1, 2));
+    deleteRecords(inputTopic, 0, 1);
 
     assertThat(runForFailure(listImportArguments("--until-end"))).contains("--skip-deleted");
   }

@@ -150,6 +150,9 @@ final class PartitionReader implements AutoCloseable {
       try {
         Optional<RecordFingerprint> record =
             gapInspector.fetchFingerprint(partition, nextOffset - 1);
+        if (record.isEmpty() && gapInspector.isDeleted(partition, nextOffset - 1)) {
+          record = Optional.of(RecordFingerprint.createDeleted(nextOffset - 1));
+        }
         if (record.isPresent()) {
           replacementCheck.setLastRecord(partition, record.get());
           queue.addStep(ImportStep.createFingerprint(partition, record.get()));
@@ -176,9 +179,15 @@ final class PartitionReader implements AutoCloseable {
         if (next.getValue().offset() > nextOffsets[index]) {
           ReplacementCheck.Verdict verdict =
               replacementCheck.checkPoll(
-                  index, polled.records(partition), polled.count() >= maxPollRecordCount);
+                  index,
+                  nextOffsets[index],
+                  polled.records(partition),
+                  polled.count() >= maxPollRecordCount);
           if (verdict.isLastRecordReplaced()) {
             losses.reportReplacement(index, nextOffsets[index]);
+          }
+          if (verdict.isLastRecordRemoved()) {
+            losses.reportUnverifiedPosition(index, nextOffsets[index]);
           }
           if (verdict.needsRefetch()) {
             discardFetchedRecords(partition);

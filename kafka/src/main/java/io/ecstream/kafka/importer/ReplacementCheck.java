@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.Metric;
@@ -22,9 +23,10 @@ final class ReplacementCheck {
    * The result of a poll's check.
    *
    * @param isLastRecordReplaced the log has another record in place of the last accepted one
+   * @param isLastRecordRemoved the log lacks that record, but has records that were not compared
    * @param needsRefetch the polled or still buffered records may be those of a replaced log
    */
-  record Verdict(boolean isLastRecordReplaced, boolean needsRefetch) {}
+  record Verdict(boolean isLastRecordReplaced, boolean isLastRecordRemoved, boolean needsRefetch) {}
 
   private final GapInspector inspector;
   private final Metric connectionCount;
@@ -55,15 +57,19 @@ final class ReplacementCheck {
    * Call it after each poll that has advanced {@code partition}. The consumer may have fetched
    * {@code records} before its new connection.
    *
+   * @param nextOffset the position before the poll
    * @param isPollFull the poll has max.poll.records records, so more can remain in the buffer
    * @throws RetriableException after a delay, if the partition's leader does not serve the offset
    */
   Verdict checkPoll(
-      int partition, List<ConsumerRecord<byte[], ByteBuffer>> records, boolean isPollFull)
+      int partition,
+      long nextOffset,
+      List<ConsumerRecord<byte[], ByteBuffer>> records,
+      boolean isPollFull)
       throws InterruptedException {
     Object count = connectionCount.metricValue();
     if (count.equals(verifiedConnectionCounts.get(partition))) {
-      return new Verdict(false, false);
+      return new Verdict(false, false, false);
     }
     boolean needsRefetch =
         isPollFull
@@ -71,8 +77,19 @@ final class ReplacementCheck {
                 && inspector.hasOtherRecord(
                     partition, RecordFingerprint.hashRecord(records.getLast())));
     RecordFingerprint lastRecord = lastRecords.get(partition);
-    boolean isReplaced = lastRecord != null && inspector.hasOtherRecord(partition, lastRecord);
+    boolean isReplaced = false;
+    boolean isRemoved = false;
+    if (lastRecord != null) {
+      Optional<RecordFingerprint> found =
+          inspector.fetchFingerprint(partition, lastRecord.offset());
+      isReplaced = found.isPresent() && !found.get().equals(lastRecord);
+      // If the record at nextOffset is missing too, the check of the gaps reports that loss.
+      isRemoved =
+          found.isEmpty()
+              && !inspector.isDeleted(partition, nextOffset - 1)
+              && inspector.fetchFingerprint(partition, nextOffset).isPresent();
+    }
     verifiedConnectionCounts.put(partition, count);
-    return new Verdict(isReplaced, needsRefetch);
+    return new Verdict(isReplaced, isRemoved, needsRefetch);
   }
 }

@@ -1,15 +1,24 @@
 package io.ecstream.kafka.loss;
 
 import io.ecstream.kafka.KafkaClients;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.NetworkClientUtils;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.errors.DisconnectException;
+import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -23,6 +32,13 @@ import org.apache.kafka.common.utils.internals.LogContext;
  * consumer omits. It uses the consumer's network layer, which is not a public API. For one thread.
  */
 final class BatchFetcher implements AutoCloseable {
+  /**
+   * A fetched batch.
+   *
+   * @param isOmitted it is a marker or, which only {@code READ_COMMITTED} shows, aborted
+   */
+  record Batch(RecordBatch records, boolean isOmitted) {}
+
   /** A broker returns the first batch even if that is larger. */
   private static final int FETCH_BYTES = 256 << 10;
 
@@ -44,16 +60,34 @@ final class BatchFetcher implements AutoCloseable {
   /**
    * Returns batches from the first that ends at or after {@code offset}. Throws the broker's error.
    */
-  Iterable<? extends RecordBatch> fetchBatches(Node leader, TopicIdPartition partition, long offset)
+  List<Batch> fetchBatches(
+      Node leader, TopicIdPartition partition, long offset, IsolationLevel isolation)
       throws InterruptedException {
     FetchResponse response;
     // A quota empties the response, and the client then delays its next request.
     do {
-      response = sendFetch(leader, partition, offset);
+      response = sendFetch(leader, partition, offset, isolation);
     } while (response.data().responses().isEmpty());
     var data = response.data().responses().getFirst().partitions().getFirst();
     Errors.forCode(data.errorCode()).maybeThrow();
-    return FetchResponse.recordsOrFail(data).batches();
+    Queue<AbortedTransaction> transactions =
+        new PriorityQueue<>(Comparator.comparingLong(AbortedTransaction::firstOffset));
+    transactions.addAll(Objects.requireNonNullElse(data.abortedTransactions(), List.of()));
+    Set<Long> abortedProducerIds = new HashSet<>();
+    List<Batch> batches = new ArrayList<>();
+    for (RecordBatch batch : FetchResponse.recordsOrFail(data).batches()) {
+      while (!transactions.isEmpty()
+          && transactions.element().firstOffset() <= batch.lastOffset()) {
+        abortedProducerIds.add(transactions.remove().producerId());
+      }
+      if (batch.isControlBatch()) {
+        abortedProducerIds.remove(batch.producerId());
+      }
+      boolean isAborted =
+          batch.isTransactional() && abortedProducerIds.contains(batch.producerId());
+      batches.add(new Batch(batch, batch.isControlBatch() || isAborted));
+    }
+    return batches;
   }
 
   @Override
@@ -63,7 +97,8 @@ final class BatchFetcher implements AutoCloseable {
     }
   }
 
-  private FetchResponse sendFetch(Node leader, TopicIdPartition partition, long offset)
+  private FetchResponse sendFetch(
+      Node leader, TopicIdPartition partition, long offset, IsolationLevel isolation)
       throws InterruptedException {
     pollResponses(0); // Detects an idle connection that the broker has closed.
     while (!client.ready(leader, Time.SYSTEM.milliseconds())) {
@@ -82,7 +117,8 @@ final class BatchFetcher implements AutoCloseable {
             Optional.empty());
     var request =
         FetchRequest.Builder.forConsumer(
-            FETCH_VERSION, 0, 1, Map.of(partition.topicPartition(), range));
+                FETCH_VERSION, 0, 1, Map.of(partition.topicPartition(), range))
+            .isolationLevel(isolation);
     long nowMillis = Time.SYSTEM.milliseconds();
     client.send(client.newClientRequest(leader.idString(), request, nowMillis, true), nowMillis);
     List<ClientResponse> responses = List.of();

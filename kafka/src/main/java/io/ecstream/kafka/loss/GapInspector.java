@@ -1,11 +1,11 @@
 package io.ecstream.kafka.loss;
 
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.Streams;
 import com.google.common.collect.TreeRangeSet;
 import io.ecstream.kafka.KafkaClients;
+import io.ecstream.kafka.loss.BatchFetcher.Batch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Classifies gaps, which are offsets for which a consumer returned no record. The log still has a
  * transaction marker or an aborted record at its offset, and nothing at that of a compacted record.
- * The topic's cleanup.policy would not tell, since it can have changed. For one thread.
+ * A committed record in a gap was compacted at the replica that the consumer read. The topic's
+ * cleanup.policy would not tell, since it can have changed. For one thread.
  */
 public final class GapInspector implements AutoCloseable {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
@@ -71,13 +73,18 @@ public final class GapInspector implements AutoCloseable {
     long fetchedEndOffset = 0;
     for (Range<Long> gap : gaps) {
       while (fetchedEndOffset < gap.upperEndpoint()) {
-        List<RecordBatch> batches =
-            fetchBatches(partition, Math.max(fetchedEndOffset, gap.lowerEndpoint()));
+        List<Batch> batches =
+            fetchBatches(
+                partition,
+                Math.max(fetchedEndOffset, gap.lowerEndpoint()),
+                IsolationLevel.READ_COMMITTED);
         if (batches.isEmpty()) {
           break; // A gap that Kafka has deleted since the poll cannot be verified.
         }
-        batches.forEach(batch -> addPresentOffsets(batch, presentOffsets));
-        fetchedEndOffset = batches.getLast().nextOffset();
+        batches.stream()
+            .filter(Batch::isOmitted)
+            .forEach(batch -> addPresentOffsets(batch.records(), presentOffsets));
+        fetchedEndOffset = batches.getLast().records().nextOffset();
       }
     }
     return gaps.stream().filter(gap -> !presentOffsets.encloses(gap)).toList();
@@ -102,12 +109,18 @@ public final class GapInspector implements AutoCloseable {
       throws InterruptedException {
     // A check follows a change of brokers, and a fetch from a silent one blocks until its timeout.
     leaders.remove(partition);
-    return fetchBatches(partition, offset).stream()
+    return fetchBatches(partition, offset, IsolationLevel.READ_UNCOMMITTED).stream()
         .limit(1)
+        .map(Batch::records)
         .flatMap(Streams::stream)
         .filter(record -> record.offset() == offset)
         .map(RecordFingerprint::hashRecord)
         .findAny();
+  }
+
+  /** Returns whether {@code offset} precedes the start of the log. */
+  public boolean isDeleted(int partition, long offset) throws InterruptedException {
+    return topic.fetchFirstOffset(partition) > offset;
   }
 
   @Override
@@ -131,12 +144,12 @@ public final class GapInspector implements AutoCloseable {
   }
 
   /** Returns the batches of one fetch, and none only if Kafka has deleted {@code firstOffset}. */
-  private List<RecordBatch> fetchBatches(int partition, long firstOffset)
+  private List<Batch> fetchBatches(int partition, long firstOffset, IsolationLevel isolation)
       throws InterruptedException {
     try {
-      return fetchFromLeader(partition, firstOffset);
+      return fetchFromLeader(partition, firstOffset, isolation);
     } catch (OffsetOutOfRangeException e) {
-      if (topic.fetchFirstOffset(partition) > firstOffset) {
+      if (isDeleted(partition, firstOffset)) {
         return List.of();
       }
       // A former leader still serves fetches, and its log can end before firstOffset.
@@ -148,7 +161,7 @@ public final class GapInspector implements AutoCloseable {
     }
   }
 
-  private List<RecordBatch> fetchFromLeader(int partition, long firstOffset)
+  private List<Batch> fetchFromLeader(int partition, long firstOffset, IsolationLevel isolation)
       throws InterruptedException {
     if (!leaders.containsKey(partition)) {
       leaders.putAll(KafkaClients.findLeaders(topic.describeSameTopic()));
@@ -161,9 +174,8 @@ public final class GapInspector implements AutoCloseable {
       fetcher = new BatchFetcher(kafka);
     }
     var source = new TopicIdPartition(topic.getTopicId(), partition, topic.getName());
-    List<RecordBatch> batches =
-        ImmutableList.copyOf(fetcher.fetchBatches(leader, source, firstOffset));
-    if (batches.isEmpty() || batches.getLast().nextOffset() <= firstOffset) {
+    List<Batch> batches = fetcher.fetchBatches(leader, source, firstOffset, isolation);
+    if (batches.isEmpty() || batches.getLast().records().nextOffset() <= firstOffset) {
       throw new OffsetNotAvailableException(
           "the fetch at offset %d of %s was empty".formatted(firstOffset, source));
     }

@@ -90,6 +90,14 @@ public final class LossReporter {
         "without them");
   }
 
+  public void reportUnverifiedPosition(int partition, long nextOffset) {
+    reportLoss(
+        partition,
+        "Kafka has removed the last record that was read, as it does while cleanup.policy includes 'compact', so nothing shows that the records below offset %d are those that were read. If Kafka was restored from a backup, use a new --producer-id"
+            .formatted(nextOffset),
+        "at that offset");
+  }
+
   /** For a truncation to an unknown offset, after which no offset is safe to continue at. */
   public KafkaException createTruncationException(int partition, long nextOffset) {
     return new KafkaException(

@@ -14,6 +14,11 @@ import org.jspecify.annotations.Nullable;
  * @param hash the CRC-32C of its timestamp, key and value, with the sign bit set
  */
 public record RecordFingerprint(long offset, int hash) {
+  /** Stands for a deleted record. A log that has one at {@code offset} again was replaced. */
+  public static RecordFingerprint createDeleted(long offset) {
+    return new RecordFingerprint(offset, Integer.MIN_VALUE);
+  }
+
   public static RecordFingerprint hashRecord(ConsumerRecord<byte[], ByteBuffer> record) {
     return hashFields(
         record.offset(), record.timestamp(), Utils.wrapNullable(record.key()), record.value());
