@@ -25,6 +25,10 @@ public final class JoinCounters {
     return new Totals(partitions.size(), sums);
   }
 
+  int countPartitions() {
+    return countsByTask.size();
+  }
+
   void publishCounts(TaskId task, Map<JoinCounter, Long> counts) {
     countsByTask.put(task, counts);
   }

@@ -30,8 +30,8 @@ final class JoinProcessor implements Processor<byte[], byte[], Route, byte[]>, J
   private static final long MAX_TICK_MILLIS = 5_000;
 
   /**
-   * Bounds one tick of all partitions together. One thread can own them all, and it commits only
-   * between ticks, while Kafka aborts a transaction after 10 s.
+   * Bounds one tick of all partitions of this process. One thread can own them all, and it commits
+   * only between ticks, while Kafka aborts a transaction after 10 s.
    */
   private static final Duration MAX_TOTAL_WORK_TIME = Duration.ofSeconds(1);
 
@@ -41,7 +41,6 @@ final class JoinProcessor implements Processor<byte[], byte[], Route, byte[]>, J
   private final FormatCache<OutputEncoder> encoders;
   private final JoinOptions options;
   private final JoinServices services;
-  private final long workNanos;
 
   @SuppressWarnings("NullAway.Init") // Kafka Streams calls init first.
   private ProcessorContext<Route, byte[]> context;
@@ -75,8 +74,6 @@ final class JoinProcessor implements Processor<byte[], byte[], Route, byte[]>, J
     this.encoders = new FormatCache<>(services.latestFormat(), OutputEncoder::new);
     this.options = options;
     this.services = services;
-    this.workNanos =
-        Math.min(MAX_WORK_TIME.toNanos(), MAX_TOTAL_WORK_TIME.toNanos() / options.partitionCount());
   }
 
   @Override
@@ -181,6 +178,11 @@ final class JoinProcessor implements Processor<byte[], byte[], Route, byte[]>, J
   }
 
   private void handleDueArrivals() {
+    // A partition has published its counts before its first barrier arrives.
+    long workNanos =
+        Math.min(
+            MAX_WORK_TIME.toNanos(),
+            MAX_TOTAL_WORK_TIME.toNanos() / services.counters().countPartitions());
     long endNanos = services.nanoTime().getAsLong() + workNanos;
     BooleanSupplier isOverdue = () -> services.nanoTime().getAsLong() - endNanos >= 0;
     if (state

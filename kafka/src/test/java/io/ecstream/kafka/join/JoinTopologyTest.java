@@ -208,6 +208,20 @@ class JoinTopologyTest extends TopologyFixture {
     assertThat(readNonzeroCounters()).containsEntry(UNSCORED_EVENTS, 2_500L);
   }
 
+  /** The other partitions belong to other processes. */
+  @Test
+  void sharesATickOnlyAmongThePartitionsOfItsProcess() {
+    partitionCount = 100;
+    startJoin(1, false);
+    for (int index = 0; index < 300; index++) {
+      sendScoredEvent("a", "p" + index, 1);
+      sendLabel("p" + index, 1);
+    }
+    stepNanos = Duration.ofMillis(1).toNanos();
+
+    assertThat(readOutput()).hasSize(200);
+  }
+
   @Test
   void expiresNothingBeforeTheBacklogIsRead() {
     startJoin(1, false);

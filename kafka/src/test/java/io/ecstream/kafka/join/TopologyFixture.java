@@ -47,6 +47,7 @@ abstract class TopologyFixture {
   @TempDir private Path directory;
   TopologyTestDriver driver;
   int windowSeconds = WINDOW_SECONDS;
+  int partitionCount = 1;
   boolean idsSpanStreams;
   boolean matchesStreams;
   EventFormat format = createFormat(JOB);
@@ -73,7 +74,7 @@ abstract class TopologyFixture {
             new JoinOptions.Topics("events", "results", "labels", "output"),
             Duration.ofSeconds(windowSeconds),
             keptShare,
-            1,
+            partitionCount,
             matchesStreams,
             idsSpanStreams,
             skipsInvalidRecords,
