@@ -4,7 +4,6 @@ import static io.ecstream.core.Fixtures.createView;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import io.ecstream.core.model.OptimizerSettings.Type;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -21,7 +20,7 @@ class LabelScaleTest {
 
   @ParameterizedTest
   @EnumSource
-  void multipliesEveryPredictionExactly(Type type) {
+  void multipliesEveryPredictionExactly(OptimizerSettings.Type type) {
     double[] expected = trainRun(new ReferenceRun(createJob(type, 1, LANE)), 1);
     for (double scale : SCALES) {
       assertThat(trainRun(new ReferenceRun(createJob(type, scale, LANE)), scale))
@@ -32,7 +31,7 @@ class LabelScaleTest {
   @Test
   void exportsAndImportsInTheUnitOfTheLabels() {
     for (double scale : SCALES) {
-      ReferenceRun run = new ReferenceRun(createJob(Type.ADAPTIVE, scale, LANE));
+      ReferenceRun run = new ReferenceRun(createJob(OptimizerSettings.Type.ADAPTIVE, scale, LANE));
       trainRun(run, scale);
       Model model = run.getModel();
       double[] weights = model.getHashedWeights().exportWeights(scale);
@@ -51,17 +50,18 @@ class LabelScaleTest {
 
   @Test
   void aJobUpdateOfTheScaleKeepsOnlyTheDenseWeights() {
-    ReferenceRun run = new ReferenceRun(createJob(Type.ADAPTIVE, 1, LANE));
+    ReferenceRun run = new ReferenceRun(createJob(OptimizerSettings.Type.ADAPTIVE, 1, LANE));
     trainRun(run, 1);
     Model model = run.getModel();
-    run.updateJob(createJob(Type.ADAPTIVE, 256, LANE));
+    run.updateJob(createJob(OptimizerSettings.Type.ADAPTIVE, 256, LANE));
     assertThat(run.getModel().withVersion(model.getVersion()))
         .isEqualTo(model.resetHashedWeights());
   }
 
   @Test
   void aProcessorComputesTheSameGradient() {
-    Learner learner = new Learner(createJob(Type.ADAPTIVE, 0x1p24, new Feature("y", 0, 1)));
+    Learner learner =
+        new Learner(createJob(OptimizerSettings.Type.ADAPTIVE, 0x1p24, new Feature("y", 0, 1)));
     Learner processor = RowParameters.createLearner(ByteBuffer.wrap(learner.getRowParameters()));
     double[] coefficients = {1, 2, 3};
     assertThat(
@@ -81,17 +81,18 @@ class LabelScaleTest {
   @CsvSource({"1000, use a power of two", "0, label_scale is 0.0", "0x1p257, use a number from"})
   void refusesAnotherScale(double scale, String message) {
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> createJob(Type.SGD, scale, LANE))
+        .isThrownBy(() -> createJob(OptimizerSettings.Type.SGD, scale, LANE))
         .withMessageContaining(message);
   }
 
-  private static Job createJob(Type type, double scale, Feature secondFeature) {
+  private static Job createJob(OptimizerSettings.Type type, double scale, Feature secondFeature) {
     return new Job(
         List.of(X, secondFeature),
         List.of(0.0, 0.0),
         0,
         Loss.SQUARED,
-        new OptimizerSettings(type, type == Type.SGD ? 0.05 : 0.3 * scale, 0, 1e-3, 100),
+        new OptimizerSettings(
+            type, type == OptimizerSettings.Type.SGD ? 0.05 : 0.3 * scale, 0, 1e-3, 100),
         10,
         InputColumns.DEFAULTS,
         secondFeature.isHashed() ? new HashSettings(List.of(), 8) : HashSettings.DEFAULTS,
