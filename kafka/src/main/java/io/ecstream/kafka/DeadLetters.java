@@ -32,7 +32,7 @@ public record DeadLetters(String topic, int maxRecordBytes) {
   private static final int HEADER_OVERHEAD_BYTES = 10;
 
   /**
-   * Returns null if {@code topic} is null, and throws if it does not exist.
+   * Returns null if {@code topic} is null, and throws if it does not exist or is compacted.
    *
    * @param otherTopics the topics that the command reads or writes otherwise
    * @param maxRequestBytes the max.request.size of the producer
@@ -49,6 +49,12 @@ public record DeadLetters(String topic, int maxRecordBytes) {
               .formatted(topic));
     }
     KafkaClients.describeTopic(admin, topic);
+    String policy = KafkaClients.fetchCleanupPolicy(admin, topic);
+    if (policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT)) {
+      throw new KafkaException(
+          "--dead-letter-topic '%s' has cleanup.policy=%s, under which Kafka keeps only the last record of each key; set cleanup.policy=delete"
+              .formatted(topic, policy));
+    }
     String limit =
         KafkaClients.fetchTopicSetting(admin, topic, TopicConfig.MAX_MESSAGE_BYTES_CONFIG);
     return new DeadLetters(topic, Math.min(maxRequestBytes, Integer.parseInt(limit)));

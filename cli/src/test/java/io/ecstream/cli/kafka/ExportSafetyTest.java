@@ -206,6 +206,66 @@ class ExportSafetyTest extends KafkaFixture {
   }
 
   @Test
+  void stopsTheExportOfASubscriptionThatAReconciliationReplaces() throws Exception {
+    String option = "--subscription=" + outputTopic + "-new";
+    runSuccessfully(
+        "subscription", "create", cluster.getConfigOption(), "--at-end", outputTopic + "-new");
+    produceEvents(1, ByteString.EMPTY);
+    Path log = directory.resolve("replaced.log");
+    try (var exporter = JavaProcess.startCommand(log, listExportArguments())) {
+      await().atMost(TIMEOUT).until(() -> cluster.getPosition(outputTopic) == firstOffset + 1);
+      runSuccessfully(listArguments("export", outputTopic, option, "--reconcile"));
+      produceEvents(2, ByteString.EMPTY);
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> !exporter.process().isAlive() || readEventIds().size() > 1);
+    }
+    String count = "--count=" + cluster.countEvents();
+    runSuccessfully(listArguments("export", outputTopic, option, count));
+
+    assertThat(readEventIds()).containsExactly(0L, 0L, 1L);
+    assertThat(runForFailure(listExportArguments(count))).contains("has replaced", "--reconcile");
+    runSuccessfully(listExportArguments("--reconcile"));
+    assertThat(listEventIds(exportRemainingResults())).containsExactly(0L, 0L, 1L);
+    assertThat(runForFailure(listArguments("export", outputTopic, option, count)))
+        .contains("has replaced");
+  }
+
+  @Test
+  void refusesToReconcileAboveTheStartOfAnotherHistory() throws Exception {
+    produceEvents(1, ByteString.EMPTY);
+    runSuccessfully(listExportArguments("--reconcile"));
+    produceEvents(1, ByteString.EMPTY);
+    runSuccessfully(listExportArguments("--reconcile"));
+    var stored =
+        readRecords(List.of(new TopicPartition(outputTopic + ".position", 0))).stream()
+            .filter(record -> record.key().startsWith("\0reconciled/"))
+            .findFirst()
+            .orElseThrow();
+    // Each history that continues a backup has its own random token after the colon.
+    String otherToken = stored.value().replaceFirst(":.*", ":0123456789abcdef");
+    producer.send(new ProducerRecord<>(stored.topic(), stored.key(), otherToken)).get();
+    produceEvents(1, ByteString.EMPTY);
+
+    assertThat(runForFailure(listExportArguments("--reconcile")))
+        .contains("an earlier reconciliation");
+    assertThat(readEventIds()).hasSize(2);
+    runSuccessfully(listExportArguments("--reconcile", "--abandon-lost-events"));
+    produceEvents(1, ByteString.EMPTY);
+    runSuccessfully(listExportArguments("--reconcile"));
+    assertThat(readEventIds()).hasSize(4);
+  }
+
+  @Test
+  void refusesACompactedDeadLetterTopic() throws Exception {
+    setTopicConfig(outputTopic, Map.of("cleanup.policy", "compact"));
+
+    assertThat(
+            runForFailure(listImportArguments("--until-end", "--dead-letter-topic=" + outputTopic)))
+        .contains("--dead-letter-topic", "set cleanup.policy=delete");
+  }
+
+  @Test
   void writesNoResultAgainFromANewSubscription() throws Exception {
     String subscription = outputTopic + "-new";
     runSuccessfully("subscription", "create", cluster.getConfigOption(), "--at-end", subscription);

@@ -18,7 +18,7 @@ import org.apache.kafka.common.Uuid;
  * which makes a read and the following write atomic. Thread-safe.
  *
  * <pre>
- * int8      format, 21
+ * int8      format, 21, or 23 once another subscription has replaced this one
  * int64     the subscription's creation token
  * byte[16]  topic id
  * bytes     topic name, in UTF-8
@@ -26,6 +26,7 @@ import org.apache.kafka.common.Uuid;
  */
 final class DestinationBinding implements AutoCloseable {
   private static final byte FORMAT = 21;
+  private static final byte REPLACED_FORMAT = 23;
   private static final int PREFIX_BYTES = 1 + 3 * Long.BYTES;
 
   /** Two Kafka clusters can have one cluster id, but a topic id is random. */
@@ -52,19 +53,37 @@ final class DestinationBinding implements AutoCloseable {
 
   /** Returns whether {@code subscription} is bound, and throws if that is to another topic. */
   boolean checkBinding(Subscription subscription) throws InterruptedException {
-    return checkCursor(subscription, inspector.fetchState(formatProducerId(subscription)).cursor());
+    return checkCursor(subscription, fetchCursor(subscription));
   }
 
   /** Binds {@code subscription} unless it is bound, and throws if that is to another topic. */
   void bindSubscription(Subscription subscription) throws InterruptedException {
     while (!checkBinding(subscription)) {
-      updateCursor(subscription, cursor -> !checkCursor(subscription, cursor));
+      updateCursor(subscription, FORMAT, cursor -> !checkCursor(subscription, cursor));
     }
   }
 
-  /** Replaces any binding of {@code subscription}. */
+  /** Replaces any binding of {@code subscription} to another topic. */
   void moveSubscription(Subscription subscription) throws InterruptedException {
-    while (!updateCursor(subscription, _ -> true)) {}
+    ByteString replaced = encodeCursor(subscription, REPLACED_FORMAT);
+    while (!updateCursor(subscription, FORMAT, cursor -> !cursor.equals(replaced))) {}
+  }
+
+  /**
+   * Makes every later check of {@code subscription} fail if it is bound to this topic, and returns
+   * whether it is.
+   */
+  boolean markAsReplaced(Subscription subscription) throws InterruptedException {
+    return changeFormat(subscription, FORMAT, REPLACED_FORMAT);
+  }
+
+  /** Reverts {@link #markAsReplaced}. */
+  void clearReplacement(Subscription subscription) throws InterruptedException {
+    var _ = changeFormat(subscription, REPLACED_FORMAT, FORMAT);
+  }
+
+  boolean isReplaced(Subscription subscription) throws InterruptedException {
+    return fetchCursor(subscription).equals(encodeCursor(subscription, REPLACED_FORMAT));
   }
 
   @Override
@@ -72,12 +91,30 @@ final class DestinationBinding implements AutoCloseable {
     inspector.close();
   }
 
+  /** Returns whether {@code subscription} is then bound to this topic with {@code newFormat}. */
+  private boolean changeFormat(Subscription subscription, byte oldFormat, byte newFormat)
+      throws InterruptedException {
+    ByteString oldCursor = encodeCursor(subscription, oldFormat);
+    while (true) {
+      ByteString cursor = fetchCursor(subscription);
+      if (!cursor.equals(oldCursor)) {
+        return cursor.equals(encodeCursor(subscription, newFormat));
+      }
+      updateCursor(subscription, newFormat, oldCursor::equals);
+    }
+  }
+
+  private ByteString fetchCursor(Subscription subscription) throws InterruptedException {
+    return inspector.fetchState(formatProducerId(subscription)).cursor();
+  }
+
   /** Returns false if another process has opened the producer id meanwhile. */
-  private boolean updateCursor(Subscription subscription, Predicate<ByteString> needsUpdate)
+  private boolean updateCursor(
+      Subscription subscription, byte format, Predicate<ByteString> needsUpdate)
       throws InterruptedException {
     try (Producer producer = Producer.open(cluster, formatProducerId(subscription))) {
       if (needsUpdate.test(producer.getCursor())) {
-        producer.commitCursor(encodeCursor(subscription));
+        producer.commitCursor(encodeCursor(subscription, format));
       }
       return true;
     } catch (ProducerFencedException _) {
@@ -91,7 +128,8 @@ final class DestinationBinding implements AutoCloseable {
       return false;
     }
     ByteBuffer fields = cursor.asReadOnlyByteBuffer();
-    if (fields.get() != FORMAT) {
+    byte format = fields.get();
+    if (format != FORMAT && format != REPLACED_FORMAT) {
       throw new IllegalArgumentException(
           "producer id '%s' has a cursor of format version %d, which this release cannot read; run the release that wrote it"
               .formatted(formatProducerId(subscription), Byte.toUnsignedInt(cursor.byteAt(0))));
@@ -114,13 +152,18 @@ final class DestinationBinding implements AutoCloseable {
                       ? ", which is in another Kafka cluster or was created again"
                       : ""));
     }
+    if (format == REPLACED_FORMAT) {
+      throw new IllegalArgumentException(
+          "a reconciliation has replaced subscription '%s' by another one as the source of %s; delete it or, to return to it, run its export once with --reconcile"
+              .formatted(subscription.getName(), destination));
+    }
     return true;
   }
 
-  private ByteString encodeCursor(Subscription subscription) {
+  private ByteString encodeCursor(Subscription subscription, byte format) {
     ByteBuffer prefix =
         ByteBuffer.allocate(PREFIX_BYTES)
-            .put(FORMAT)
+            .put(format)
             .putLong(subscription.getCreationToken())
             .putLong(destination.topicId.getMostSignificantBits())
             .putLong(destination.topicId.getLeastSignificantBits());

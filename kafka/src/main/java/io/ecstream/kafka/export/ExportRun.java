@@ -80,7 +80,9 @@ final class ExportRun implements AutoCloseable {
 
   void reconcileTopic(ExportOptions.Reconcile action) throws InterruptedException {
     PositionCheck check = PositionCheck.create(services, acquireShards());
-    services.binding().bindSubscription(check.subscription());
+    if (!services.binding().isReplaced(check.subscription())) {
+      services.binding().bindSubscription(check.subscription());
+    }
     check.reportGap(listener);
     try {
       new Reconciler(services, check, action).reconcileTopic(writer);

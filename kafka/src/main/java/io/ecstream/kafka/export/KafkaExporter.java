@@ -108,7 +108,10 @@ public final class KafkaExporter implements AutoCloseable {
       throws InterruptedException {
     ListSubscriptionsResponse listing = client.listSubscriptions();
     if (subscription.findSubscription(listing).isPresent()) {
-      binding.checkBinding(subscription.getValidSubscription(listing));
+      Subscription current = subscription.getValidSubscription(listing);
+      if (!(options.reconciles() && binding.isReplaced(current))) {
+        binding.checkBinding(current);
+      }
     }
     PositionOwner owner =
         new PositionOwner(Objects.requireNonNull(cluster.clusterId()), options.subscription());
@@ -140,6 +143,9 @@ public final class KafkaExporter implements AutoCloseable {
     runWithServices(
         binding,
         services -> {
+          if (options.reconciles()) {
+            new SubscriptionReplacement(services).replaceOtherSubscriptions();
+          }
           try (ExportRun run = new ExportRun(services, Assignment.ALL)) {
             task.runTask(run);
           }

@@ -109,8 +109,7 @@ final class MatchedRecords {
     }
   }
 
-  private boolean isCurrentHistory(long firstOffset, String historyToken)
-      throws InterruptedException {
+  boolean isCurrentHistory(long firstOffset, String historyToken) throws InterruptedException {
     try {
       Subscriber.open(cluster, subscription, firstOffset, historyToken).close();
       return true;

@@ -57,6 +57,7 @@ final class Reconciler {
   private final List<Header> resultHeaders;
   private final MatchedRecords matchedRecords;
   private final RetentionCheck retentionCheck;
+  private final EarlierReconciliations earlierReconciliations;
   private final long firstOffset;
   private final long endOffset;
 
@@ -65,6 +66,9 @@ final class Reconciler {
 
   /** How many of the results with each hash the topic has, at the index of the first. */
   private int[] exportedCounts = {};
+
+  /** Names the cluster's results up to endOffset. */
+  private String historyToken = "";
 
   private boolean hasOwnPosition;
   private boolean hasForeignPosition;
@@ -84,6 +88,7 @@ final class Reconciler {
     this.resultHeaders = check.createResultHeaders(positionTopic);
     this.matchedRecords = new MatchedRecords(cluster, check.selectForInspection(), positionTopic);
     this.retentionCheck = new RetentionCheck(check, positionTopic, ownResults);
+    this.earlierReconciliations = new EarlierReconciliations(owner, positionTopic);
     this.firstOffset = check.getCommittedOffset();
     this.endOffset = check.resultCount();
   }
@@ -107,10 +112,17 @@ final class Reconciler {
               ownResults.describeUnmarkedRisk()));
     }
     ConnectorListener listener = services.listener();
+    long divergentOffset = earlierReconciliations.findDivergence(matchedRecords, firstOffset);
+    if (divergentOffset < firstOffset && !abandonsLostEvents) {
+      throw new IllegalArgumentException(
+          "an earlier reconciliation continued topic '%s' from offset %d with results that this cluster lacks, as after the restore of an older backup. Those below the position %d of subscription '%s' cannot be compared, so --reconcile has written nothing. Restore a backup from after that reconciliation or with a position of at most %2$d, or pass --abandon-lost-events, which can give their events a second result"
+              .formatted(topic, divergentOffset, firstOffset, owner.subscription()));
+    }
     // A run without an unmatched result writes none, so it cannot repeat one.
     if (Arrays.stream(exportedCounts).sum() < eventHashes.length) {
       retentionCheck.checkTopic(services.admin(), this::forEachUnmatchedKey);
     }
+    earlierReconciliations.storeReconciliation(writer, divergentOffset, historyToken);
     SubscriptionPart part = services.subscription().openShards(subscription, Assignment.ALL);
     try (Subscriber subscriber = Subscriber.open(cluster, part, firstOffset, "")) {
       ResultRecords records = createRecords(subscriber, this::skipIfExported);
@@ -125,6 +137,7 @@ final class Reconciler {
       long nextOffset = ResultJson.decodeOffset(lastResult) + 1;
       matchedRecords.storeRecords(writer, nextOffset, subscriber.getHistoryToken());
       writer.writePositions(createPositions(lastResult, subscriber, false));
+      services.binding().clearReplacement(subscription);
       services.binding().bindSubscription(subscription);
       subscriber.commit(nextOffset);
     }
@@ -138,6 +151,7 @@ final class Reconciler {
 
   private void applyPosition(ConsumerRecord<byte[], byte[]> record) {
     retentionCheck.applyPosition(record);
+    earlierReconciliations.applyRecord(record);
     if (endOffset == 0 && ResultJson.isResult(record.value())) {
       boolean isOwn = ownResults.includesRecord(record);
       hasOwnPosition |= isOwn;
@@ -200,6 +214,7 @@ final class Reconciler {
           action.accept(record);
         }
       }
+      historyToken = subscriber.getHistoryToken();
     }
     return lastResult;
   }
