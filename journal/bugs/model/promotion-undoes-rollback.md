@@ -8,8 +8,8 @@
 
 ## A sink that had missed the rollback
 
-- **Found by:** the same tester.
-- **Symptom:** A sink was paused during a rollback and two further changes of a wide model. Its challenger kept the discarded labels, led the comparison and was promoted.
+- **Found by:** reading, after a lead of the same tester. It has not been shown on real processes.
+- **Symptom:** In the simulation, a sink was paused during a rollback and many further changes. Its challenger kept the discarded labels, and led the comparison.
 - **Cause:** It looked for missed changes in the model history, which evicts them.
 - **Fix:** It reads the position that the log keeps for the refusal above.
 - **Test:** `ChallengerTest.restartsAtAMissedRollbackThatTheHistoryHasEvicted`.

@@ -133,15 +133,22 @@ final class MemberResizer {
                 member.getRole() == Member.Role.ROLE_SINK
                     && member.getState() == Member.State.STATE_ACTIVE);
     if (!withdrawnIds.isEmpty() && !withdrawnIds.containsAll(activeSinkIds)) {
-      admin.changeMembers(ChangeMembersRequest.newBuilder().addAllRemovedIds(withdrawnIds).build());
+      // With the additions, because the other members alone may not survive the loss of a zone.
+      admin.changeMembers(
+          ChangeMembersRequest.newBuilder()
+              .addAllAddedMembers(listKeptMembers())
+              .addAllRemovedIds(withdrawnIds)
+              .build());
     }
   }
 
+  private List<Member> listKeptMembers() {
+    return Members.listMembers(config).stream()
+        .filter(member -> !plan.getRemovedIds().contains(member.getId()))
+        .toList();
+  }
+
   private void addMembers(AdminClient admin) throws IOException, InterruptedException {
-    List<Member> keptMembers =
-        Members.listMembers(config).stream()
-            .filter(member -> !plan.getRemovedIds().contains(member.getId()))
-            .toList();
     Predicate<Member> isPending =
         member ->
             member.getState() == Member.State.STATE_JOINING
@@ -149,7 +156,7 @@ final class MemberResizer {
     List<String> joiningIds =
         listIds(
             admin.changeMembers(
-                ChangeMembersRequest.newBuilder().addAllAddedMembers(keptMembers).build()),
+                ChangeMembersRequest.newBuilder().addAllAddedMembers(listKeptMembers()).build()),
             isPending);
     if (joiningIds.isEmpty()) {
       return;

@@ -54,12 +54,13 @@ final class ReplaceHostCommand implements Callable<Integer> {
       errors.printf("- Copy tls/ca.pem and the tls/ID.* files of these nodes to %s.%n", newHost);
     }
     errors.printf("- Start them there: ecstream cluster start DIR --host %s%n", newHost);
+    // A running client learns the address only from a node that has restarted.
+    if (replacement.hasMovedApiAddress()) {
+      errors.println("- Give the clients the new api_address.");
+    }
     List<NodeConfig> nodesToRestart = replacement.getNodesToRestart();
     if (!nodesToRestart.isEmpty()) {
       errors.printf("- Restart one at a time, in this order: %s.%n", formatIds(nodesToRestart));
-    }
-    if (replacement.hasMovedApiAddress()) {
-      errors.println("- Give the clients the new api_address.");
     }
     return 0;
   }

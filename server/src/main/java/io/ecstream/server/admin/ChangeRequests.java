@@ -282,7 +282,7 @@ public final class ChangeRequests {
       throw new IllegalArgumentException(
           "label_scale needs cluster version 6; remove it, or upgrade every node and run 'ecstream cluster finalize-upgrade'");
     }
-    TableLoader.validateHeap(job);
+    TableLoader.validateSinkHeaps(job, replica.getState());
     if (!previous.columns().hasSameLabels(job.columns())) {
       // A producer may still use the columns of any earlier job.
       for (long earlierEpoch = jobs.getFeaturesEpoch(epoch); earlierEpoch > 0; ) {

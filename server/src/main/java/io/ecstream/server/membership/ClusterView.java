@@ -46,6 +46,7 @@ public final class ClusterView {
   private final Map<String, NodeConfig> dialedProcessors = new LinkedHashMap<>();
 
   private Membership membership = Membership.getDefaultInstance();
+  private List<NodeConfig> controllers;
   private List<NodeConfig> activeProcessors;
   private List<NodeConfig> latestProcessors;
   private long reloadNanos;
@@ -59,6 +60,7 @@ public final class ClusterView {
     fileNodesById = Maps.uniqueIndex(fileConfig.nodes(), NodeConfig::id);
     config = fileConfig;
     removalNoticeNanos = environment.getNanoTime() - REMOVAL_NOTICE_INTERVAL_NANOS;
+    controllers = fileConfig.getNodes(NodeRole.CONTROLLER);
     activeProcessors = fileConfig.getNodes(NodeRole.PROCESSOR);
     latestProcessors = activeProcessors;
     latestProcessors.forEach(node -> dialedProcessors.put(node.id(), node));
@@ -84,6 +86,11 @@ public final class ClusterView {
   /** Returns the active members of this node's role, for its clients. */
   public ActiveNodes getActiveNodes() {
     return activeNodes;
+  }
+
+  /** Only their zones may differ. They are published together with the next processors. */
+  public void replaceControllers(List<NodeConfig> controllers) {
+    this.controllers = controllers;
   }
 
   /** Connects to {@code processors} now, and uses them after a delay. */
@@ -150,7 +157,7 @@ public final class ClusterView {
     if (membership.getEpoch() == 0) {
       return fileConfig.withProcessors(activeProcessors);
     }
-    List<NodeConfig> nodes = new ArrayList<>(fileConfig.getNodes(NodeRole.CONTROLLER));
+    List<NodeConfig> nodes = new ArrayList<>(controllers);
     membership.getMembersList().stream().filter(isIncluded).map(this::findNode).forEach(nodes::add);
     // A new node may follow a controller that has not applied its addition yet.
     if (membership.getMembersList().stream()

@@ -7,6 +7,7 @@ import io.ecstream.config.ZoneRules;
 import io.ecstream.protocol.v1.Member;
 import io.ecstream.server.metadata.members.MemberTable;
 import io.ecstream.server.metadata.members.SinkPairTable;
+import io.ecstream.server.runtime.ClusterVersion;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -20,14 +21,14 @@ final class MemberChangeValidator {
       MetadataState state, List<Member> addedMembers, List<String> removedIds) {
     return findAdditionError(state.getMembers(), addedMembers, removedIds)
         .or(() -> findRemovalError(state, removedIds))
-        .or(() -> findZoneError(state.getMembers(), addedMembers, removedIds));
+        .or(() -> findZoneError(state, addedMembers, removedIds));
   }
 
   /** If every active member has a zone, those that remain active must survive the loss of one. */
   private static Optional<String> findZoneError(
-      MemberTable members, List<Member> addedMembers, List<String> removedIds) {
+      MetadataState state, List<Member> addedMembers, List<String> removedIds) {
     List<Member> activeMembers =
-        members.getMembership().getMembersList().stream()
+        state.getMembers().getMembership().getMembersList().stream()
             .filter(member -> member.getState() == Member.State.STATE_ACTIVE)
             .toList();
     if (activeMembers.stream().anyMatch(member -> member.getZone().isEmpty())) {
@@ -40,8 +41,17 @@ final class MemberChangeValidator {
             .toList();
     List<NodeConfig> extended =
         Stream.concat(remaining.stream(), addedMembers.stream().map(Members::toNode)).toList();
+    // No sink can become active beside a pair that is down, so that pair must leave first.
+    boolean replacesPair =
+        state.getClusterVersion() >= ClusterVersion.V6
+            && addedMembers.stream().anyMatch(member -> member.getRole() == Member.Role.ROLE_SINK)
+            && removedIds.stream().allMatch(id -> state.getSinkPairs().findPairOf(id) != null);
     return ZoneRules.findMemberError(extended)
-        .or(() -> removedIds.isEmpty() ? Optional.empty() : ZoneRules.findMemberError(remaining))
+        .or(
+            () ->
+                removedIds.isEmpty() || replacesPair
+                    ? Optional.empty()
+                    : ZoneRules.findMemberError(remaining))
         .map(error -> "after this change, " + error);
   }
 

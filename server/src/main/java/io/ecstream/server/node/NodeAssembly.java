@@ -14,7 +14,6 @@ import io.ecstream.server.monitoring.Dashboard;
 import io.ecstream.server.monitoring.HttpEndpoint;
 import io.ecstream.server.processor.ProcessorRole;
 import io.ecstream.server.runtime.Environment;
-import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.sink.SinkRole;
 import io.ecstream.server.source.SourceRole;
 import io.ecstream.server.status.ObservedSink;
@@ -105,11 +104,7 @@ final class NodeAssembly {
   }
 
   private void startSink(Path configFile) {
-    try {
-      TableLoader.validateHeap(config.job());
-    } catch (IllegalArgumentException e) {
-      throw new FatalNodeException(String.valueOf(e.getMessage()));
-    }
+    TableLoader.requireHeap(config.job(), environment);
     SinkRole sink = new SinkRole(environment, config, openStorage());
     startApi(List.of(new ResultsService(environment, sink), new AdminService(environment, sink)));
     ObservedSink observedSink = new ObservedSink(environment, config, sink);

@@ -119,7 +119,13 @@ final class NodeProcess {
   /** Passes each change of the processors in {@code configFile} to {@code view}. */
   void watchProcessors(Path configFile, ClusterView view) {
     new ProcessorListWatcher(configFile, config)
-        .startWatching(processors -> environment.execute(() -> view.replaceProcessors(processors)));
+        .startWatching(
+            (processors, controllers) ->
+                environment.execute(
+                    () -> {
+                      view.replaceControllers(controllers);
+                      view.replaceProcessors(processors);
+                    }));
   }
 
   private void startMonitoring(

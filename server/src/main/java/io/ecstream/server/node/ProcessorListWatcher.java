@@ -11,14 +11,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Detects changes to the processors in {@code cluster.yaml}. Not thread-safe. */
+/**
+ * Detects changes to the processors, and to the controllers' zones, in {@code cluster.yaml}. Not
+ * thread-safe.
+ */
 final class ProcessorListWatcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(ProcessorListWatcher.class);
 
@@ -33,18 +37,26 @@ final class ProcessorListWatcher {
     this.config = config;
   }
 
-  /** Calls {@code listener}, on a thread of its own, with each new list of processors. */
+  /**
+   * Calls {@code listener}, on a thread of its own, with the processors and the controllers after
+   * each change.
+   */
   @SuppressWarnings("FutureReturnValueIgnored") // The task never ends.
-  void startWatching(Consumer<List<NodeConfig>> listener) {
+  void startWatching(BiConsumer<List<NodeConfig>, List<NodeConfig>> listener) {
     Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("config-reloader").daemon().factory())
         .scheduleWithFixedDelay(
-            () -> findChange().ifPresent(listener), 0, CHECK_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+            () ->
+                findChange()
+                    .ifPresent(processors -> listener.accept(processors, listControllers())),
+            0,
+            CHECK_PERIOD_MILLIS,
+            TimeUnit.MILLISECONDS);
   }
 
   /**
-   * Returns the file's processors, if they have changed. An invalid file is logged once and
-   * ignored.
+   * Returns the file's processors, if they or a controller's zone have changed. An invalid file is
+   * logged once and ignored.
    */
   Optional<List<NodeConfig>> findChange() {
     try {
@@ -53,6 +65,10 @@ final class ProcessorListWatcher {
       LOGGER.error("Ignoring {} and keeping the processors: {}", configFile, e.toString());
       return Optional.empty();
     }
+  }
+
+  List<NodeConfig> listControllers() {
+    return config.getNodes(NodeRole.CONTROLLER);
   }
 
   private boolean hasContentChanged() throws IOException {
@@ -78,17 +94,32 @@ final class ProcessorListWatcher {
     List<NodeConfig> processors = fileConfig.getNodes(NodeRole.PROCESSOR);
     // With this node's code, but the file's members: a processor may reuse a removed one's address.
     ClusterConfigValidator.validate(config.withNodes(fileConfig.nodes()));
+    List<NodeConfig> previousControllers = listControllers();
+    config =
+        config.withNodes(
+            config.nodes().stream().map(node -> copyControllerZone(node, fileConfig)).toList());
     if (!selectFixedParts(config).equals(selectFixedParts(fileConfig))) {
       LOGGER.warn(
           "{} has changes other than processors, sources and sinks; they need a restart",
           configFile);
     }
-    if (processors.equals(config.getNodes(NodeRole.PROCESSOR))) {
+    if (processors.equals(config.getNodes(NodeRole.PROCESSOR))
+        && previousControllers.equals(listControllers())) {
       return Optional.empty();
     }
     LOGGER.info("Reloaded {}: {} processors", configFile, processors.size());
     config = config.withProcessors(processors);
     return Optional.of(processors);
+  }
+
+  private static NodeConfig copyControllerZone(NodeConfig node, ClusterConfig fileConfig) {
+    return fileConfig.getNodes(NodeRole.CONTROLLER).stream()
+        .filter(fileNode -> fileNode.id().equals(node.id()))
+        .map(NodeConfig::zone)
+        .filter(Objects::nonNull)
+        .findAny()
+        .map(node::withZone)
+        .orElse(node);
   }
 
   private static ClusterConfig selectFixedParts(ClusterConfig config) {

@@ -10,6 +10,9 @@ import java.util.random.RandomGenerator;
  * seeded ones, so role code uses no other source of time, randomness or concurrency.
  */
 public interface Environment {
+  /** A session records {@link #getMaxResultIndexBytes}, which thus also tells the node's heap. */
+  int RESULT_INDEX_HEAP_DIVISOR = 4;
+
   String getNodeId();
 
   /** Returns monotonic time. Thread-safe. */
@@ -35,7 +38,7 @@ public interface Environment {
 
   /** Returns the heap that a source or sink may use for the index of its retained results. */
   default long getMaxResultIndexBytes() {
-    return Runtime.getRuntime().maxMemory() / 4;
+    return Runtime.getRuntime().maxMemory() / RESULT_INDEX_HEAP_DIVISOR;
   }
 
   /** Queues {@code task} for the role thread. Thread-safe. */

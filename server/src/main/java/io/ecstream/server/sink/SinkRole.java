@@ -23,11 +23,13 @@ import io.ecstream.server.results.ResultChecksums;
 import io.ecstream.server.results.ResultServer;
 import io.ecstream.server.results.ResultStore;
 import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.NodeLiveness;
 import io.ecstream.server.runtime.Role;
 import io.ecstream.server.scoring.ModelCodec;
 import io.ecstream.server.storage.NodeStorage;
 import io.ecstream.server.storage.RecordLog.StoredRecord;
 import io.ecstream.server.tables.SinkTables;
+import io.ecstream.server.tables.TableLoader;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.CopyReport;
 import io.ecstream.server.wire.NodeMessage;
@@ -65,6 +67,8 @@ public final class SinkRole implements Role {
 
   /** Whether a message since the last poll needs one, whatever its content. */
   private boolean hasUrgentMessage;
+
+  private boolean isHeapChecked;
 
   public SinkRole(Environment nodeEnvironment, ClusterConfig config, NodeStorage storage) {
     services = new NodeServices(nodeEnvironment, config, storage);
@@ -207,6 +211,7 @@ public final class SinkRole implements Role {
     MetadataState state = services.getReplica().getState();
     pair.refreshState();
     if (services.getReplica().isSessionOpen() && pair.isMember()) {
+      requireHeapOnce();
       store.setOffsetRange(pair.getStartOffset(), state.getOrder().getNextOffset());
       store.poll(state.getSubscriptions().getRetainedOffset(), nowNanos);
       producer.poll(state.getOrder(), backupRequests.getStopBatch(), nowNanos);
@@ -243,7 +248,7 @@ public final class SinkRole implements Role {
 
   @Override
   public boolean isHealthy() {
-    return canProduceResults() && !hasLostResults() && findInputLoss().isEmpty();
+    return canProduceResults() && isReachable() && !hasLostResults() && findInputLoss().isEmpty();
   }
 
   @Override
@@ -272,6 +277,22 @@ public final class SinkRole implements Role {
 
   private Optional<InputLoss> findInputLoss() {
     return services.getLossDetector().findLoss();
+  }
+
+  /** A later job update is checked against the heap that this sink's session records. */
+  private void requireHeapOnce() {
+    if (!isHeapChecked) {
+      isHeapChecked = true;
+      JobCatalog jobs = services.getReplica().getJobs();
+      TableLoader.requireHeap(jobs.getLearner(jobs.getLatestEpoch()).getJob(), environment);
+    }
+  }
+
+  /** Its input arrives on connections that the other members dial. */
+  private boolean isReachable() {
+    NodeLiveness liveness = services.getLiveness();
+    return liveness.getNodes().stream()
+        .anyMatch(node -> liveness.isReachableBothWays(node.id(), environment.getNanoTime()));
   }
 
   private boolean canProduceResults() {

@@ -9,8 +9,10 @@ import io.ecstream.core.model.Model;
 import io.ecstream.core.model.TableReference;
 import io.ecstream.core.model.TableSnapshot;
 import io.ecstream.core.model.WeightTable;
+import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.metadata.models.TableRegistry;
 import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.wire.Checkpoint;
 import java.nio.ByteBuffer;
@@ -38,23 +40,43 @@ public final class TableLoader implements ModelLoader {
     cache = holder.getCache();
   }
 
+  /** Stops this sink if its heap is too small for {@code job}. */
+  public static void requireHeap(Job job, Environment environment) {
+    try {
+      validateHeap(job, "this one", environment.getMaxResultIndexBytes());
+    } catch (IllegalArgumentException e) {
+      throw new FatalNodeException(String.valueOf(e.getMessage()));
+    }
+  }
+
   /**
-   * Throws {@link IllegalArgumentException} if this process's heap is too small for {@code job}.
+   * Throws {@link IllegalArgumentException} if the heap with which any sink has last started is too
+   * small for {@code job}.
    */
-  public static void validateHeap(Job job) {
+  public static void validateSinkHeaps(Job job, MetadataState state) {
+    for (String sinkId : state.getSinkPairs().listSinkIds()) {
+      long indexBytes = state.getSession(sinkId).getMaxResultIndexBytes();
+      if (indexBytes > 0 && !state.getMembers().isWithdrawn(sinkId)) {
+        validateHeap(job, sinkId, indexBytes);
+      }
+    }
+  }
+
+  private static void validateHeap(Job job, String sinkName, long maxResultIndexBytes) {
     int challengerCount = job.challengers().size();
     long bytesPerWeight =
         HEAP_BYTES_PER_WEIGHT
             + (challengerCount == 0 ? 0 : (challengerCount + 1) * HEAP_BYTES_PER_CANDIDATE_WEIGHT);
     long requiredMib = job.hasHashedColumns() ? (bytesPerWeight << job.hashing().bits()) >> 20 : 0;
-    long heapMib = Runtime.getRuntime().maxMemory() >> 20;
+    long heapMib = (maxResultIndexBytes * Environment.RESULT_INDEX_HEAP_DIVISOR) >> 20;
     if (heapMib < requiredMib) {
       throw new IllegalArgumentException(
-          "hash_bits is %d%s, which needs a heap of %d MiB in each sink, but this one has %d MiB; reduce hash_bits, or raise -Xmx in ECSTREAM_SINK_JAVA_OPTIONS"
+          "hash_bits is %d%s, which needs a heap of %d MiB in each sink, but %s has %d MiB; reduce hash_bits, or raise -Xmx in ECSTREAM_SINK_JAVA_OPTIONS"
               .formatted(
                   job.hashing().bits(),
                   challengerCount == 0 ? "" : " with " + challengerCount + " challengers",
                   requiredMib,
+                  sinkName,
                   heapMib));
     }
   }

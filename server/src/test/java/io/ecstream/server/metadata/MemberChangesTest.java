@@ -294,6 +294,17 @@ class MemberChangesTest {
   }
 
   @Test
+  void replacesAPairThatHasTheOnlyMemberOfAZone() {
+    openLabelledCluster(
+        createMembers("source-a", "source-b", "sink-c", "sink-b", "sink-a", "sink-two-b"));
+    assertRefused(createRequest(List.of(), "sink-c", "sink-b"), "only in the zones");
+    List<Member> added = labelMembers(createMembers("sink-third-b", "sink-third-c"));
+
+    assertThat(applyCommand("sink-a", createRequest(added, "sink-c", "sink-b")))
+        .isEqualTo(Outcome.APPLIED);
+  }
+
+  @Test
   void refusesAChangeAfterWhichAZoneCouldNotBeLost() {
     openSessions();
     tryOpenSession("source-a", labelMembers(MEMBERS), ClusterVersion.V5);

@@ -32,6 +32,30 @@ class ProcessorListWatcherTest {
   @TempDir Path directory;
 
   @Test
+  void reloadsTheZonesOfTheControllers() throws IOException {
+    Path file = directory.resolve("cluster.yaml");
+    ProcessorListWatcher watcher =
+        new ProcessorListWatcher(
+            file, ClusterConfigFile.read(Files.writeString(file, labelNodes("old-"))));
+    Files.writeString(file, labelNodes("new-"));
+
+    assertThat(watcher.findChange()).isPresent();
+
+    assertThat(watcher.listControllers())
+        .extracting(NodeConfig::zone)
+        .containsExactly("new-0", "new-1", "new-2");
+  }
+
+  /** Each node is in the zone of its index, but the first sink in the third zone. */
+  private static String labelNodes(String prefix) {
+    String secondProcessor =
+        "  - {id: processor-1, data_directory: processor-1, role: processor, address: '127.0.0.1:7031', group: 1}";
+    return (CONFIG + secondProcessor)
+        .replaceAll("\\{id: (\\w+)-(\\d),", "{id: $1-$2, zone: " + prefix + "$2,")
+        .replace("sink-0, zone: " + prefix + "0", "sink-0, zone: " + prefix + "2");
+  }
+
+  @Test
   void acceptsAProcessorAtTheAddressOfARemovedSource() throws IOException {
     Path file = directory.resolve("cluster.yaml");
     ClusterConfig config =

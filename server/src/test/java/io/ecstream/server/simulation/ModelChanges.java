@@ -12,6 +12,8 @@ import io.ecstream.protocol.v1.ImportModelResponse;
 import io.ecstream.protocol.v1.RollBackModelRequest;
 import io.ecstream.protocol.v1.UpdateJobRequest;
 import io.ecstream.server.sink.SinkRole;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
@@ -26,6 +28,15 @@ final class ModelChanges {
       case CHANGE_KIND_JOB_UPDATE -> updateJob(cluster, token);
       default -> throw new IllegalArgumentException("unsupported kind " + kind);
     }
+  }
+
+  /** Runs the cluster for a second, and returns the response or the error of {@code sink}. */
+  static Object updateJob(SimulatedCluster cluster, SimulatedNode sink, UpdateJobRequest request) {
+    List<Object> outcomes = new ArrayList<>();
+    ClientCall<ChangeResponse> call = new ClientCall<>(cluster, sink, outcomes::add, outcomes::add);
+    call.sendToServer(SinkRole.class, role -> role.getChangeRequests().updateJob(request, call));
+    cluster.scheduler.runFor(Duration.ofSeconds(1));
+    return outcomes.getFirst();
   }
 
   private static void importModel(SimulatedCluster cluster, int token) {

@@ -11,11 +11,9 @@ import io.ecstream.protocol.v1.ChangeResponse;
 import io.ecstream.protocol.v1.UpdateJobRequest;
 import io.ecstream.server.runtime.ClusterVersion;
 import io.ecstream.server.runtime.Protobufs;
-import io.ecstream.server.sink.SinkRole;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.Proposal;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
@@ -49,14 +47,9 @@ final class UnfinalizedClusterTest {
 
   /** Returns the response or the error. */
   private Object updateJob(long token, Job job) {
-    List<Object> outcomes = new ArrayList<>();
-    ClientCall<ChangeResponse> call =
-        new ClientCall<>(cluster, cluster.pickNode(NodeRole.SINK), outcomes::add, outcomes::add);
     UpdateJobRequest request =
         UpdateJobRequest.newBuilder().setChangeToken(token).setJobFile(JobFile.format(job)).build();
-    call.sendToServer(SinkRole.class, role -> role.getChangeRequests().updateJob(request, call));
-    cluster.scheduler.runFor(Duration.ofSeconds(1));
-    return outcomes.getFirst();
+    return ModelChanges.updateJob(cluster, cluster.pickNode(NodeRole.SINK), request);
   }
 
   private static NodeMessage lowerVersion(NodeMessage message) {
