@@ -39,11 +39,19 @@ final class MemberChangeValidator {
             .filter(member -> !removedIds.contains(member.getId()))
             .map(Members::toNode)
             .toList();
+    boolean isVersion6 = state.getClusterVersion() >= ClusterVersion.V6;
+    Stream<Member> joiningMembers =
+        state.getMembers().getMembership().getMembersList().stream()
+            .filter(member -> isVersion6 && member.getState() == Member.State.STATE_JOINING)
+            .filter(member -> !removedIds.contains(member.getId()));
     List<NodeConfig> extended =
-        Stream.concat(remaining.stream(), addedMembers.stream().map(Members::toNode)).toList();
+        Stream.concat(
+                remaining.stream(),
+                Stream.concat(joiningMembers, addedMembers.stream()).map(Members::toNode))
+            .toList();
     // No sink can become active beside a pair that is down, so that pair must leave first.
     boolean replacesPair =
-        state.getClusterVersion() >= ClusterVersion.V6
+        isVersion6
             && addedMembers.stream().anyMatch(member -> member.getRole() == Member.Role.ROLE_SINK)
             && removedIds.stream().allMatch(id -> state.getSinkPairs().findPairOf(id) != null);
     return ZoneRules.findMemberError(extended)

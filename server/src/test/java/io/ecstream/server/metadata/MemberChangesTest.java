@@ -302,6 +302,7 @@ class MemberChangesTest {
 
     assertThat(applyCommand("sink-a", createRequest(added, "sink-c", "sink-b")))
         .isEqualTo(Outcome.APPLIED);
+    assertThat(applyCommand("sink-a", createRequest(added))).isEqualTo(Outcome.APPLIED);
   }
 
   @Test
