@@ -24,13 +24,17 @@ final class PipeOutput implements ResultOutput {
     this.pipe = pipe;
   }
 
-  @Override
-  public void writeRows(byte[] rows, long nextOffset, String historyToken) throws IOException {
+  static void writeToPipe(OutputStream stream, byte[] rows) throws ClosedPipeException {
     try {
       stream.write(rows);
     } catch (IOException e) {
       throw new ClosedPipeException(e);
     }
+  }
+
+  @Override
+  public void writeRows(byte[] rows, long nextOffset, String historyToken) throws IOException {
+    writeToPipe(stream, rows);
     long endBytes = writtenBytes + rows.length;
     unconfirmedWrites.add(new Write(endBytes, nextOffset));
     writtenBytes = endBytes;

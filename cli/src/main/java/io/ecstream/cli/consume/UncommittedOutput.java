@@ -7,11 +7,7 @@ import java.io.OutputStream;
 record UncommittedOutput(OutputStream stream) implements ResultOutput {
   @Override
   public void writeRows(byte[] rows, long nextOffset, String historyToken) throws IOException {
-    try {
-      stream.write(rows);
-    } catch (IOException e) {
-      throw new ClosedPipeException(e);
-    }
+    PipeOutput.writeToPipe(stream, rows);
   }
 
   @Override
