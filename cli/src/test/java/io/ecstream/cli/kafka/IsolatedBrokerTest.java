@@ -174,7 +174,8 @@ class IsolatedBrokerTest extends JoinFixture {
       var brokers = PartitionedBrokers.startBrokers(closer, brokerDirectory, inputTopic, "delete");
       brokers.createTopics(List.of(1), outputTopic, labelsTopic, labelledTopic);
       var join =
-          MonitoredProcess.startConnector(brokers.first(), listStateArguments("state", "5s"));
+          MonitoredProcess.startConnector(
+              brokers.first(), listStateArguments("state", "5s", UNCLEAN_OPTION));
       closer.register(join::close);
       sendLabelledEvent(brokers, 0);
       join.waitForMetric("join_labelled_events", "1");
