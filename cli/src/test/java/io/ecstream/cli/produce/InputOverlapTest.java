@@ -327,6 +327,13 @@ class InputOverlapTest {
     runForFailure("produce", config, writeRange("middle", 3, 6));
   }
 
+  @Test
+  @ExpectedFailure("the stream is a part of the key")
+  void refusesASentFileThatHasLostItsStreamColumn() throws IOException {
+    runSuccessfully("produce", config, writeRows("lost-stream", "770001,1 770002,2"));
+    runForFailure("produce", config, writeFile("event_id,x,y\n770001,1,5\n770002,2,5\n"));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {13, 14})
   void comparesTheLastEventInAPageOfAnEarlierRelease(int version) throws Exception {
