@@ -88,7 +88,7 @@ final class SharedLogFile {
       file.write(
           ByteBuffer.allocate(byteCount)
               .putInt(record.length)
-              .putInt(computeChecksum(record, 0, record.length))
+              .putInt(computeChecksum(ByteBuffer.wrap(record)))
               .put(record)
               .array());
       syncer.syncFile(file, position, byteCount);
@@ -119,13 +119,13 @@ final class SharedLogFile {
     int length = maxLength > 0 ? bytes.getInt(offset) : 0;
     return length > 0
         && length <= maxLength
-        && computeChecksum(bytes.array(), offset + HEADER_BYTES, length)
+        && computeChecksum(bytes.slice(offset + HEADER_BYTES, length))
             == bytes.getInt(offset + Integer.BYTES);
   }
 
-  private static int computeChecksum(byte[] bytes, int offset, int length) {
+  private static int computeChecksum(ByteBuffer record) {
     CRC32C checksum = new CRC32C();
-    checksum.update(bytes, offset, length);
+    checksum.update(record);
     return (int) checksum.getValue();
   }
 }
