@@ -7,9 +7,10 @@ import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.wire.ChallengerReport;
 import io.ecstream.server.wire.PackedRows;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,7 @@ final class ChallengerWorker {
   /** Collects the micro-batches of this period for one wake-up of the thread. */
   private final Interval taskInterval = Interval.ofMillis(20);
 
-  private List<Runnable> queuedSteps = new ArrayList<>();
+  private Queue<Runnable> queuedSteps = new ArrayDeque<>();
   private long queuedBytes;
   private boolean isRunning;
   private boolean hasQueuedRows;
@@ -96,9 +97,9 @@ final class ChallengerWorker {
     if (isRunning || queuedSteps.isEmpty() || !taskInterval.tryRestart(nowNanos)) {
       return;
     }
-    List<Runnable> steps = queuedSteps;
+    Queue<Runnable> steps = queuedSteps;
     int expectedStartCount = startCount;
-    queuedSteps = new ArrayList<>();
+    queuedSteps = new ArrayDeque<>();
     queuedBytes = 0;
     isRunning = true;
     hasRunningRows = hasQueuedRows;
@@ -125,8 +126,11 @@ final class ChallengerWorker {
     return Objects.requireNonNull(comparison);
   }
 
-  private ChallengerReport runSteps(List<Runnable> steps) {
-    steps.forEach(Runnable::run);
+  private ChallengerReport runSteps(Queue<Runnable> steps) {
+    // A step that has run must not retain its model or rows.
+    while (!steps.isEmpty()) {
+      steps.remove().run();
+    }
     ChallengerReport.Builder result =
         ChallengerReport.newBuilder().setHasLateLabels(delayMeter.hasLateLabels());
     delayMeter.findDelayNanos().ifPresent(result::setLabelDelayNanos);
