@@ -27,9 +27,6 @@ import java.util.concurrent.Executors;
 
 /** The gRPC service through which a sink serves subscribers. */
 public final class ResultsService extends ResultsGrpc.ResultsImplBase {
-  /** With the response that exceeds it, the four units of a {@link SubscriberBudget}. */
-  private static final int RESPONSE_BUFFER_BYTES = 2 << 20;
-
   private final Environment environment;
   private final SinkRequests requests;
   private final MemberRequests members;
@@ -54,16 +51,16 @@ public final class ResultsService extends ResultsGrpc.ResultsImplBase {
     if (!admitSubscription(request.getSubscription(), observer)) {
       return;
     }
-    SubscriberBudget budget = SubscriberLimiter.getBudget();
+    SubscribeCall<?, ?> call = SubscriberLimiter.getCall();
     // The empty task makes the role poll, which sends more results.
     GrpcResponseStream<SubscribeResponse> stream =
         new GrpcResponseStream<>(
             (ServerCallStreamObserver<SubscribeResponse>) observer,
-            RESPONSE_BUFFER_BYTES,
+            SubscriberBudget.Kind.LARGE_BUFFER.readyThresholdBytes,
             () -> environment.execute(() -> {})) {
           @Override
           public int getMaxResponseBytes() {
-            return budget.getMaxResponseBytes();
+            return call.getMaxResponseBytes();
           }
         };
     ClientConnection connection = ConnectionTracker.getConnection();

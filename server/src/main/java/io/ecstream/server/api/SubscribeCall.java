@@ -8,6 +8,7 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.grpc.StatusException;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class SubscribeCall<RequestT, ResponseT>
     extends SimpleForwardingServerCall<RequestT, ResponseT> {
-  private static final int SMALL_BUFFER_BYTES = 256 << 10;
-
   /** The heap that gRPC and Netty take for a queued message. */
   private static final int RESPONSE_OVERHEAD_BYTES = 512;
 
@@ -34,9 +33,10 @@ final class SubscribeCall<RequestT, ResponseT>
   /** The call is refused, or gRPC has ended it. */
   private boolean isEnded;
 
-  /** Of a filtered call: the bytes that wait for {@code writer}, and those that gRPC may hold. */
+  /** The bytes of a filtered call that wait for {@code writer}. */
   private long queuedBytes;
 
+  /** The bytes that gRPC may hold beyond the units of the call. */
   private long writtenBytes;
 
   SubscribeCall(ServerCall<RequestT, ResponseT> call, SubscriberBudget budget, Executor writer) {
@@ -62,7 +62,9 @@ final class SubscribeCall<RequestT, ResponseT>
             recordWritten(byteCount);
           });
     } else {
+      releaseSentBytes();
       super.sendMessage(message);
+      recordOverflow(response.getSerializedSize());
     }
   }
 
@@ -90,11 +92,15 @@ final class SubscribeCall<RequestT, ResponseT>
     request = newRequest;
   }
 
-  /** Releases the bytes of a filtered call once gRPC holds none of them. */
+  /** Returns the size at which the next response must end. */
+  synchronized int getMaxResponseBytes() {
+    return budget.getMaxResponseBytes(kind == null ? Kind.SMALL_BUFFER : kind);
+  }
+
+  /** Releases the written bytes once gRPC holds fewer than the threshold of the call. */
   synchronized void releaseSentBytes() {
-    if (isEnded || delegate().isReady()) {
-      budget.chargePool(-writtenBytes);
-      writtenBytes = 0;
+    if (writtenBytes > 0 && (isEnded || delegate().isReady())) {
+      setCharge(queuedBytes, 0);
     }
   }
 
@@ -118,10 +124,7 @@ final class SubscribeCall<RequestT, ResponseT>
       isEnded = true;
       return refusal.getStatus();
     }
-    if (kind != Kind.LARGE_BUFFER) {
-      // With a threshold of 1, gRPC reports when it has written every byte.
-      delegate().setOnReadyThreshold(kind == Kind.FILTERED ? 1 : SMALL_BUFFER_BYTES);
-    }
+    delegate().setOnReadyThreshold(kind.readyThresholdBytes);
     return Status.OK;
   }
 
@@ -130,13 +133,27 @@ final class SubscribeCall<RequestT, ResponseT>
   }
 
   private synchronized void recordQueued(int byteCount) {
-    queuedBytes += byteCount;
-    budget.chargePool(byteCount);
+    setCharge(queuedBytes + byteCount, writtenBytes);
   }
 
   private synchronized void recordWritten(int byteCount) {
     queuedBytes -= byteCount;
     writtenBytes += byteCount;
     releaseSentBytes();
+  }
+
+  private synchronized void recordOverflow(int responseBytes) {
+    int overflowBytes = responseBytes - Objects.requireNonNull(kind).getReservedResponseBytes();
+    if (overflowBytes > 0) {
+      setCharge(0, writtenBytes + overflowBytes);
+      releaseSentBytes();
+    }
+  }
+
+  private void setCharge(long newQueuedBytes, long newWrittenBytes) {
+    budget.replaceCharge(
+        Objects.requireNonNull(kind), queuedBytes + writtenBytes, newQueuedBytes + newWrittenBytes);
+    queuedBytes = newQueuedBytes;
+    writtenBytes = newWrittenBytes;
   }
 }

@@ -11,10 +11,12 @@ import io.grpc.StatusException;
  * admitted at its first response, which shows its kind. Thread-safe.
  *
  * <ul>
- *   <li>A call without a filter gets whole micro-batches, so it reserves its buffer: four units of
- *       1 MiB, or one for a stripe or notices.
- *   <li>A response under a filter can have any size, so such a call reserves nothing. Its bytes in
- *       flight count against a pool that all of them share, and responses shrink as that fills.
+ *   <li>A call without a filter reserves its buffer: four units of 1 MiB, or one for a stripe or
+ *       notices. A micro-batch that exceeds the buffer takes the rest from an overflow pool, and is
+ *       split if that is full.
+ *   <li>A response under a filter can have any size, so such a call reserves nothing, nor does one
+ *       for the notices of a shard. Its bytes in flight count against a pool that all of them
+ *       share. Responses shrink as that fills, down to a share by the number of calls that hold it.
  *   <li>A call that continues an admitted subscriber may exceed the limit by an eighth, with one
  *       unit if four are not free. The pair's other sink may have admitted it, and a refusal would
  *       leave it without failover.
@@ -22,14 +24,24 @@ import io.grpc.StatusException;
  */
 final class SubscriberBudget {
   enum Kind {
-    FILTERED(0),
-    SMALL_BUFFER(1),
-    LARGE_BUFFER(4);
+    // With a threshold of 1, gRPC reports when it has written every byte.
+    FILTERED(0, 1),
+    SMALL_BUFFER(1, 256 << 10),
+    LARGE_BUFFER(4, 2 << 20);
 
     final int unitCount;
 
-    Kind(int unitCount) {
+    /** gRPC reports the call as ready while it holds fewer bytes. */
+    final int readyThresholdBytes;
+
+    Kind(int unitCount, int readyThresholdBytes) {
       this.unitCount = unitCount;
+      this.readyThresholdBytes = readyThresholdBytes;
+    }
+
+    /** Returns the size of a response that the units of a ready call cover. */
+    int getReservedResponseBytes() {
+      return Math.max(0, unitCount * UNIT_BYTES - readyThresholdBytes);
     }
   }
 
@@ -44,20 +56,31 @@ final class SubscriberBudget {
   /** One response may take this fraction of the free bytes of the pool. */
   private static final int RESPONSES_PER_FREE_POOL = 16;
 
+  /**
+   * While n calls hold bytes of the pool, a response may also take 1 / (16 + 4 n) of its size. For
+   * all 4,608 calls, those shares add up to 1.8 times that size.
+   */
+  private static final int SHARES_PER_HOLDING_CALL = 4;
+
   private static final Status NO_FREE_BUFFER =
       Status.RESOURCE_EXHAUSTED.withDescription("this sink has no free buffer for the call; retry");
 
   private final int unitCount;
+  private final long poolBytes;
   private int usedUnitCount;
   private int unfilteredCount;
   private int filteredCount;
+  private int holdingCount;
   private long freePoolBytes;
+  private long freeOverflowBytes;
 
-  /** The buffers take {@code budgetBytes}, and the pool a quarter of that in addition. */
+  /** The buffers take {@code budgetBytes}, and each pool a quarter of that in addition. */
   SubscriberBudget(int budgetBytes) {
     int largeUnitCount = Kind.LARGE_BUFFER.unitCount;
     unitCount = budgetBytes / (largeUnitCount * UNIT_BYTES) * largeUnitCount;
-    freePoolBytes = budgetBytes / 4;
+    poolBytes = budgetBytes / 4;
+    freePoolBytes = poolBytes;
+    freeOverflowBytes = poolBytes;
   }
 
   int getMaxCallCount() {
@@ -73,6 +96,7 @@ final class SubscriberBudget {
       throws StatusException {
     Kind kind =
         firstResponse.hasFiltered()
+                || (firstResponse.getIsNotice() && request.getShardIndexesCount() > 0)
             ? admitFiltered(request)
             : admitUnfiltered(request, firstResponse);
     countCalls(kind, 1);
@@ -83,17 +107,25 @@ final class SubscriberBudget {
     countCalls(kind, -1);
   }
 
-  /** Returns the size at which the next response of a filtered call must end. */
-  synchronized int getMaxResponseBytes() {
-    return Math.clamp(
-        freePoolBytes / RESPONSES_PER_FREE_POOL, MIN_RESPONSE_BYTES, Integer.MAX_VALUE);
+  /** Returns the size at which the next response of a call of {@code kind} must end. */
+  synchronized int getMaxResponseBytes(Kind kind) {
+    long byteCount =
+        kind == Kind.FILTERED
+            ? Math.max(
+                freePoolBytes / RESPONSES_PER_FREE_POOL,
+                poolBytes / (RESPONSES_PER_FREE_POOL + SHARES_PER_HOLDING_CALL * holdingCount))
+            : kind.getReservedResponseBytes() + Math.max(0, freeOverflowBytes);
+    return Math.clamp(byteCount, MIN_RESPONSE_BYTES, Integer.MAX_VALUE);
   }
 
-  /**
-   * Counts bytes in flight of a filtered call, or releases them if {@code byteCount} is negative.
-   */
-  synchronized void chargePool(long byteCount) {
-    freePoolBytes -= byteCount;
+  /** Records a change of the bytes in flight that the units of a call do not cover. */
+  synchronized void replaceCharge(Kind kind, long oldBytes, long newBytes) {
+    if (kind == Kind.FILTERED) {
+      freePoolBytes -= newBytes - oldBytes;
+      holdingCount += Long.signum(newBytes) - Long.signum(oldBytes);
+    } else {
+      freeOverflowBytes -= newBytes - oldBytes;
+    }
   }
 
   private Kind admitFiltered(SubscribeRequest request) throws StatusException {

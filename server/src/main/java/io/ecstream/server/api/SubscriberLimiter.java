@@ -16,8 +16,8 @@ import java.util.concurrent.Executors;
 public final class SubscriberLimiter implements ServerInterceptor {
   private static final String SUBSCRIBE_METHOD =
       ResultsGrpc.getSubscribeMethod().getFullMethodName();
-  private static final Context.Key<SubscriberBudget> BUDGET_KEY =
-      Context.key("ecstream.subscriber-budget");
+  private static final Context.Key<SubscribeCall<?, ?>> CALL_KEY =
+      Context.key("ecstream.subscribe-call");
 
   private final SubscriberBudget budget;
 
@@ -31,8 +31,8 @@ public final class SubscriberLimiter implements ServerInterceptor {
   }
 
   /** Must be called inside the Subscribe method. */
-  static SubscriberBudget getBudget() {
-    return BUDGET_KEY.get();
+  static SubscribeCall<?, ?> getCall() {
+    return CALL_KEY.get();
   }
 
   /** Returns the most Subscribe calls that can be admitted at once. */
@@ -49,7 +49,7 @@ public final class SubscriberLimiter implements ServerInterceptor {
       return next.startCall(call, headers);
     }
     SubscribeCall<RequestT, ResponseT> limitedCall = new SubscribeCall<>(call, budget, writer);
-    Context context = Context.current().withValue(BUDGET_KEY, budget);
+    Context context = Context.current().withValue(CALL_KEY, limitedCall);
     return new SimpleForwardingServerCallListener<>(
         Contexts.interceptCall(context, limitedCall, headers, next)) {
       @Override
@@ -60,10 +60,9 @@ public final class SubscriberLimiter implements ServerInterceptor {
 
       @Override
       public void onReady() {
+        limitedCall.releaseSentBytes();
         // The role polls filtered calls, and a wake-up for each response would cost more than that.
-        if (limitedCall.isFiltered()) {
-          limitedCall.releaseSentBytes();
-        } else {
+        if (!limitedCall.isFiltered()) {
           super.onReady();
         }
       }

@@ -7,6 +7,7 @@ import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 
 /**
  * Converts stored micro-batches to the encoding that one call accepts. The call must send each
@@ -29,10 +30,35 @@ final class ResponseEncoder {
   }
 
   /**
-   * Returns the results from {@code firstOffset} on and their next_offset. They end before a text
-   * id that the call does not accept.
+   * Returns an upper bound on the heap of the rows that {@link #encodeBatches} unpacks for {@code
+   * entries}.
    */
-  SubscribeResponse.Builder encodeBatches(List<ResultBatch> batches, long firstOffset) {
+  long estimateUnpackedBytes(List<ResultEntry> entries, long firstOffset, int maxBytes) {
+    if (request.getAcceptsPackedEvents()) {
+      long byteCount = 0;
+      for (ResultEntry entry : entries) {
+        if (entry.firstOffset < firstOffset || entry.chargedBytes > maxBytes) {
+          byteCount += ReadBudget.estimateUnpackedBytes(entry);
+        }
+      }
+      return byteCount;
+    }
+    LongSummaryStatistics sizes =
+        entries.stream().mapToLong(ReadBudget::estimateUnpackedBytes).summaryStatistics();
+    return Math.min(sizes.getSum(), MAX_UNPACKED_RESPONSE_BYTES + sizes.getMax());
+  }
+
+  /**
+   * Returns at most {@code maxBytes} of the results from {@code firstOffset} on, and their
+   * next_offset. They end before a text id that the call does not accept. Only a micro-batch that
+   * does not fit alone is split.
+   */
+  SubscribeResponse.Builder encodeBatches(
+      List<ResultBatch> batches, long firstOffset, int maxBytes) {
+    int limitBytes =
+        request.getAcceptsPackedEvents()
+            ? maxBytes
+            : Math.min(maxBytes, MAX_UNPACKED_RESPONSE_BYTES);
     SubscribeResponse.Builder response = SubscribeResponse.newBuilder().setNextOffset(firstOffset);
     int responseBytes = 0;
     for (ResultBatch stored : batches) {
@@ -40,35 +66,31 @@ final class ResponseEncoder {
         break;
       }
       if (!ResultStore.isPlaceholder(stored)) {
-        ResultBatch batch = encodeBatch(Columns.sliceResults(stored, firstOffset));
+        ResultBatch sliced = Columns.sliceResults(stored, firstOffset);
+        ResultBatch batch =
+            request.getAcceptsPackedEvents() ? sliced : EventPacker.unpackResults(sliced);
         responseBytes += batch.getSerializedSize();
-        if (!request.getAcceptsPackedEvents() && responseBytes > MAX_UNPACKED_RESPONSE_BYTES) {
+        if (responseBytes > limitBytes) {
           if (response.getBatchesCount() == 0) {
-            ResultBatch prefix = truncateBatch(batch);
+            ResultBatch prefix = truncateBatch(EventPacker.unpackResults(batch), limitBytes);
             response.addBatches(prefix).setNextOffset(ResultStore.getEndOffset(prefix));
           }
           break;
         }
-        response.addBatches(batch);
+        response.addBatches(
+            request.getAcceptsIndexedStreams()
+                ? EventPacker.indexStreams(batch, streamEncoder)
+                : batch);
       }
       response.setNextOffset(ResultStore.getEndOffset(stored));
     }
     return response;
   }
 
-  private ResultBatch encodeBatch(ResultBatch batch) {
-    if (!request.getAcceptsPackedEvents()) {
-      return EventPacker.unpackResults(batch);
-    }
-    return request.getAcceptsIndexedStreams()
-        ? EventPacker.indexStreams(batch, streamEncoder)
-        : batch;
-  }
-
-  /** Returns leading results of the unpacked {@code batch} that fit into one response. */
-  private static ResultBatch truncateBatch(ResultBatch batch) {
+  /** Returns leading results of the unpacked {@code batch} that fit into {@code maxBytes}. */
+  private static ResultBatch truncateBatch(ResultBatch batch, int maxBytes) {
     ResultBatch prefix = batch;
-    while (prefix.getSerializedSize() > MAX_UNPACKED_RESPONSE_BYTES) {
+    while (prefix.getSerializedSize() > maxBytes) {
       int rowCount = Columns.countResults(prefix) / 2;
       prefix =
           prefix.toBuilder()

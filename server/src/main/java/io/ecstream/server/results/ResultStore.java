@@ -258,6 +258,17 @@ public final class ResultStore {
       LongPredicate isNeeded,
       int maxBytes,
       Consumer<List<ResultBatch>> completion) {
+    readEntries(selectEntries(offset, endOffset, isNeeded, maxBytes), completion);
+  }
+
+  /** {@code entries} are from {@link #selectEntries}, in the same task of the role thread. */
+  void readEntries(List<ResultEntry> entries, Consumer<List<ResultBatch>> completion) {
+    reader.readEntries(entries, completion);
+  }
+
+  /** Returns the micro-batches that {@link #readResults} would read. */
+  List<ResultEntry> selectEntries(
+      long offset, long endOffset, LongPredicate isNeeded, int maxBytes) {
     List<ResultEntry> selected = new ArrayList<>();
     long selectedBytes = 0;
     for (ResultEntry entry = findEntry(offset);
@@ -268,7 +279,7 @@ public final class ResultStore {
         selectedBytes += entry.chargedBytes;
       }
     }
-    reader.readEntries(selected, completion);
+    return selected;
   }
 
   /**

@@ -38,4 +38,9 @@ record Stripe(long index, long count, long width) {
   int getMaxResponseBytes() {
     return count > 1 ? ResultStore.MAX_READ_BYTES / 2 : ResultStore.MAX_READ_BYTES;
   }
+
+  /** Returns the heap that a read may take from the reservation of its call. */
+  int getReservedReadBytes() {
+    return 2 * getMaxResponseBytes();
+  }
 }

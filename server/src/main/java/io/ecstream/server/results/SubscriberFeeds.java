@@ -14,6 +14,7 @@ import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * Sends each subscriber without a filter the results at its offset, as fast as it reads them, or
@@ -38,8 +39,11 @@ final class SubscriberFeeds {
     long sentOffset;
     long endOffset;
 
-    /** The next results are being read or encoded. */
+    /** The next results are being read or encoded, or wait for the {@link ReadBudget}. */
     boolean isReading;
+
+    /** What the current read has taken from the {@link ReadBudget}. */
+    long chargedBytes;
 
     Feed(
         SubscribeRequest request,
@@ -70,12 +74,14 @@ final class SubscriberFeeds {
   private final Environment environment;
   private final ResultStore store;
   private final FeedErrors errors;
+  private final ReadBudget readBudget;
   private final List<Feed> feeds = new ArrayList<>();
 
   SubscriberFeeds(Environment environment, ResultStore store, FeedErrors errors) {
     this.environment = environment;
     this.store = store;
     this.errors = errors;
+    readBudget = new ReadBudget(environment.getMaxQueueBytes());
   }
 
   void addFeed(
@@ -101,6 +107,7 @@ final class SubscriberFeeds {
       long endOffset,
       long nowNanos) {
     feeds.removeIf(feed -> feed.stream.isClosed());
+    readBudget.startReads();
     for (Feed feed : feeds) {
       // Another sink delivers the results of a feed of notices, so they may be released.
       long readOffset =
@@ -160,31 +167,60 @@ final class SubscriberFeeds {
       }
       feed.isReading = true;
       feed.readAhead.prefetchResults(store, feed.nextOffset, environment.getNanoTime());
-      store.readResults(
-          feed.nextOffset,
-          readEndOffset,
-          feed.stripe::containsBatch,
-          feed.sizeLimit.getMaxBytes(),
-          batches -> encodeBatches(feed, batches));
+      startRead(feed, selectEntries(feed, readEndOffset));
     }
   }
 
-  private void encodeBatches(Feed feed, List<ResultBatch> batches) {
+  private List<ResultEntry> selectEntries(Feed feed, long endOffset) {
+    return store.selectEntries(
+        feed.nextOffset, endOffset, feed.stripe::containsBatch, feed.sizeLimit.getMaxBytes());
+  }
+
+  private void startRead(Feed feed, List<ResultEntry> entries) {
+    int maxBytes = feed.stream.getMaxResponseBytes();
+    Consumer<List<ResultBatch>> completion = batches -> encodeBatches(feed, batches, maxBytes);
+    long storedBytes = ReadBudget.countStoredBytes(entries);
+    long unpackedBytes = feed.encoder.estimateUnpackedBytes(entries, feed.nextOffset, maxBytes);
+    if (storedBytes + unpackedBytes <= feed.stripe.getReservedReadBytes()) {
+      store.readEntries(entries, completion);
+      return;
+    }
+    // Indexing the streams copies at most the stored bytes.
+    long byteCount = storedBytes + Math.max(storedBytes, unpackedBytes);
+    long selectedEndOffset = entries.getLast().endOffset;
+    readBudget.queueRead(
+        byteCount,
+        () -> {
+          feed.chargedBytes = byteCount;
+          // The store may have released or replaced the entries during the wait.
+          long endOffset = Math.min(selectedEndOffset, store.findReadEndOffset(feed.nextOffset));
+          store.readEntries(
+              feed.stream.isClosed() ? List.of() : selectEntries(feed, endOffset), completion);
+        });
+  }
+
+  private void finishRead(Feed feed) {
+    feed.isReading = false;
+    readBudget.releaseBytes(feed.chargedBytes);
+    feed.chargedBytes = 0;
+  }
+
+  private void encodeBatches(Feed feed, List<ResultBatch> batches, int maxBytes) {
     long firstOffset = feed.nextOffset;
     if (batches.isEmpty()) {
-      feed.isReading = false;
+      finishRead(feed);
     } else if (feed.encoder.convertsRows()
         && !batches.stream().allMatch(ResultStore::isPlaceholder)) {
       environment.compute(
-          () -> feed.encoder.encodeBatches(batches, firstOffset),
+          () -> feed.encoder.encodeBatches(batches, firstOffset, maxBytes),
           response -> sendBatches(feed, response));
     } else {
-      sendBatches(feed, feed.encoder.encodeBatches(batches, firstOffset));
+      sendBatches(feed, feed.encoder.encodeBatches(batches, firstOffset, maxBytes));
     }
   }
 
   private void sendBatches(Feed feed, SubscribeResponse.Builder response) {
-    feed.isReading = false;
+    finishRead(feed);
     if (response.getNextOffset() == feed.nextOffset) {
       feed.stream.close(
           Status.UNIMPLEMENTED.withDescription(

@@ -10,7 +10,7 @@ public interface ResponseStream<T> {
   /** Returns whether either side has ended the call. Sending is then a no-op. */
   boolean isClosed();
 
-  /** Returns the size at which the next response should end, if it can end anywhere. */
+  /** Returns the size at which the next response should end, because memory is limited. */
   default int getMaxResponseBytes() {
     return Integer.MAX_VALUE;
   }

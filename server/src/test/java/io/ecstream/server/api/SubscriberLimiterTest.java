@@ -42,7 +42,7 @@ class SubscriberLimiterTest {
   private static final SubscribeRequest FILTERED =
       SubscribeRequest.newBuilder().setAcceptsFilteredResults(true).build();
 
-  private record OpenCall(GrpcResponseStream<SubscribeResponse> stream, SubscriberBudget budget) {}
+  private record OpenCall(GrpcResponseStream<SubscribeResponse> stream, SubscribeCall<?, ?> call) {}
 
   private final List<OpenCall> serverCalls = new CopyOnWriteArrayList<>();
   private final AtomicInteger responseCount = new AtomicInteger();
@@ -127,25 +127,70 @@ class SubscriberLimiterTest {
     startCalls(FILTERED, 1).request(Integer.MAX_VALUE);
     GrpcResponseStream<SubscribeResponse> stalledStream = serverCalls.get(0).stream();
     GrpcResponseStream<SubscribeResponse> readStream = serverCalls.get(1).stream();
-    SubscriberBudget budget = serverCalls.getFirst().budget();
+    SubscribeCall<?, ?> readCall = serverCalls.get(1).call();
     int initialMaxBytes = BUDGET_BYTES / 4 / 16;
 
     stalledStream.send(createFilteredResponse(BUDGET_BYTES / 4));
     for (int index = 0; index < 10; index++) {
       waitUntil("the other call is ready", readStream::isReady);
-      readStream.send(createFilteredResponse(budget.getMaxResponseBytes()));
+      readStream.send(createFilteredResponse(readCall.getMaxResponseBytes()));
     }
 
     waitUntil("the other call has its responses", () -> responseCount.get() == 2 + 10);
     assertThat(stalledStream.isReady()).isFalse();
-    assertThat(budget.getMaxResponseBytes()).isEqualTo(SubscriberBudget.MIN_RESPONSE_BYTES);
+    waitUntil(
+        "the other call has its share",
+        () -> readCall.getMaxResponseBytes() == BUDGET_BYTES / 4 / 20);
     if (isLeaving) {
       stalled.cancel("the subscriber leaves", null);
     } else {
       stalled.request(1);
       waitUntil("the stalled call is ready", stalledStream::isReady);
     }
-    waitUntil("the pool is free", () -> budget.getMaxResponseBytes() == initialMaxBytes);
+    waitUntil("the pool is free", () -> readCall.getMaxResponseBytes() == initialMaxBytes);
+  }
+
+  @Test
+  void stalledFilteredSubscribersLeaveAShareForAnother() {
+    int stalledCount = 50;
+    startCalls(FILTERED, stalledCount + 1);
+
+    for (OpenCall stalled : serverCalls.subList(0, stalledCount)) {
+      stalled.stream().send(createFilteredResponse(4 * WINDOW_BYTES));
+    }
+
+    assertThat(serverCalls.getLast().call().getMaxResponseBytes())
+        .isGreaterThan(BUDGET_BYTES / 4 / (5 * stalledCount));
+  }
+
+  @Test
+  void theNoticesOfShardsLeaveTheBuffersToUnfilteredSubscribers() {
+    startCalls(UNFILTERED.toBuilder().setNoticesOnly(true).addShardIndexes(0).build(), 20);
+
+    startCalls(UNFILTERED, 2);
+
+    assertThat(closeStatuses).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUnsentLargeResponseLimitsOtherCallsToTheirBuffers(boolean isLeaving) {
+    SubscribeRequest stripe = UNFILTERED.toBuilder().setStripeCount(4).build();
+    ClientCall<?, ?> stalled = startCalls(stripe, 1);
+    startCalls(stripe, 1);
+    SubscribeCall<?, ?> otherCall = serverCalls.getLast().call();
+    int initialMaxBytes = otherCall.getMaxResponseBytes();
+    assertThat(initialMaxBytes).isGreaterThan(3 << 20);
+
+    serverCalls.getFirst().stream().send(createFilteredResponse(initialMaxBytes));
+
+    assertThat(otherCall.getMaxResponseBytes()).isEqualTo(768 << 10);
+    if (isLeaving) {
+      stalled.cancel("the subscriber leaves", null);
+    } else {
+      stalled.request(1);
+    }
+    waitUntil("the pool is free", () -> otherCall.getMaxResponseBytes() == initialMaxBytes);
   }
 
   private void assertRefusal(String description) {
@@ -207,11 +252,11 @@ class SubscriberLimiterTest {
       GrpcResponseStream<SubscribeResponse> stream =
           new GrpcResponseStream<>(
               (ServerCallStreamObserver<SubscribeResponse>) observer, 1 << 20, () -> {});
-      serverCalls.add(new OpenCall(stream, SubscriberLimiter.getBudget()));
+      serverCalls.add(new OpenCall(stream, SubscriberLimiter.getCall()));
       stream.send(
           request.getAcceptsFilteredResults()
               ? createFilteredResponse(0)
-              : SubscribeResponse.getDefaultInstance());
+              : SubscribeResponse.newBuilder().setIsNotice(request.getNoticesOnly()).build());
     }
   }
 }

@@ -26,7 +26,8 @@ class ResponseSizeTest {
   void splitsAnUnpackedMicroBatch() {
     ResponseEncoder encoder = new ResponseEncoder(SubscribeRequest.getDefaultInstance());
     for (long offset = 0; offset < RESULT_COUNT; ) {
-      SubscribeResponse response = encoder.encodeBatches(batches, offset).build();
+      SubscribeResponse response =
+          encoder.encodeBatches(batches, offset, Integer.MAX_VALUE).build();
 
       assertThat(response.getSerializedSize()).isLessThan(GRPC_LIMIT_BYTES);
       assertRows(response.getBatches(0), offset, response.getNextOffset());

@@ -82,6 +82,11 @@ final class ClientCall<T> implements ResponseStream<T>, Responder<T> {
   }
 
   @Override
+  public int getMaxResponseBytes() {
+    return cluster.maxResponseBytes;
+  }
+
+  @Override
   public void send(T response) {
     sendToClient(() -> responseHandler.accept(response));
   }

@@ -24,6 +24,10 @@ final class SimulatedCluster {
   final CommittedHistory history;
   final WitnessChecker witnesses;
   final ReleasedEntries releasedEntries;
+
+  /** The memory that a node has for the next response of each call. */
+  int maxResponseBytes = Integer.MAX_VALUE;
+
   private final Map<String, SimulatedNode> nodes = new LinkedHashMap<>();
 
   /** Every version of cluster.yaml, the oldest first. */
