@@ -53,11 +53,13 @@ public final class ResultsService extends ResultsGrpc.ResultsImplBase {
     }
     SubscribeCall<?, ?> call = SubscriberLimiter.getCall();
     // The empty task makes the role poll, which sends more results.
+    Runnable wakeRole = () -> environment.execute(() -> {});
+    call.setDrainHandler(wakeRole);
     GrpcResponseStream<SubscribeResponse> stream =
         new GrpcResponseStream<>(
             (ServerCallStreamObserver<SubscribeResponse>) observer,
             SubscriberBudget.Kind.LARGE_BUFFER.readyThresholdBytes,
-            () -> environment.execute(() -> {})) {
+            wakeRole) {
           @Override
           public int getMaxResponseBytes() {
             return call.getMaxResponseBytes();

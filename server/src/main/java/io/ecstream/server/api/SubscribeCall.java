@@ -29,6 +29,7 @@ final class SubscribeCall<RequestT, ResponseT>
   private final Executor writer;
   private SubscribeRequest request = SubscribeRequest.getDefaultInstance();
   private @Nullable Kind kind;
+  private Runnable drainHandler = () -> {};
 
   /** The call is refused, or gRPC has ended it. */
   private boolean isEnded;
@@ -92,6 +93,11 @@ final class SubscribeCall<RequestT, ResponseT>
     request = newRequest;
   }
 
+  /** {@code handler} runs on any thread when a filtered call becomes ready, and must not block. */
+  synchronized void setDrainHandler(Runnable handler) {
+    drainHandler = handler;
+  }
+
   /** Returns the size at which the next response must end. */
   synchronized int getMaxResponseBytes() {
     return budget.getMaxResponseBytes(kind == null ? Kind.SMALL_BUFFER : kind);
@@ -100,7 +106,11 @@ final class SubscribeCall<RequestT, ResponseT>
   /** Releases the written bytes once gRPC holds fewer than the threshold of the call. */
   synchronized void releaseSentBytes() {
     if (writtenBytes > 0 && (isEnded || delegate().isReady())) {
+      boolean wasFull = isFiltered() && !isReady();
       setCharge(queuedBytes, 0);
+      if (wasFull && isReady()) {
+        drainHandler.run();
+      }
     }
   }
 

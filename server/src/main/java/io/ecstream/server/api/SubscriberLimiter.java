@@ -61,7 +61,7 @@ public final class SubscriberLimiter implements ServerInterceptor {
       @Override
       public void onReady() {
         limitedCall.releaseSentBytes();
-        // The role polls filtered calls, and a wake-up for each response would cost more than that.
+        // The role polls filtered calls, and a wake-up for each small response would cost more.
         if (!limitedCall.isFiltered()) {
           super.onReady();
         }

@@ -2,6 +2,7 @@ package io.ecstream.server.results;
 
 import static io.ecstream.server.runtime.Timeouts.CLIENT_HEARTBEAT_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.FILTER_POLL_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.IDLE_POLL_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.SPARSE_HEARTBEAT_INTERVAL_NANOS;
 
 import io.ecstream.packing.IndexedTextEncoder;
@@ -96,6 +97,9 @@ final class FilteredFeeds {
         return;
       }
       sendResponse(selection.results(), true, nowNanos);
+      if (selection.isStoppedAtMatch()) {
+        drainingFeeds.add(this);
+      }
     }
 
     void sendResponse(FilteredResults results, boolean isHealthy, long nowNanos) {
@@ -120,6 +124,13 @@ final class FilteredFeeds {
   private final ResultStore store;
   private final FeedErrors errors;
   private final List<Feed> feeds = new ArrayList<>();
+
+  /**
+   * The feeds whose last response was full. Their next scan starts once that is sent, since one
+   * response per {@code pollInterval} would make their rate depend on the free memory.
+   */
+  private final List<Feed> drainingFeeds = new ArrayList<>();
+
   private final Interval pollInterval = Interval.ofNanos(FILTER_POLL_INTERVAL_NANOS);
 
   /** The feeds from this index on are new, and are checked before their first scan. */
@@ -146,7 +157,9 @@ final class FilteredFeeds {
 
   /** A feed at a gap below {@code computedOffset} reports this sink as unhealthy. */
   void poll(MetadataState state, boolean isHealthy, long computedOffset, long nowNanos) {
-    if (feeds.isEmpty() || !pollInterval.tryRestart(nowNanos)) {
+    drainingFeeds.removeIf(feed -> nowNanos - feed.lastScanNanos > IDLE_POLL_INTERVAL_NANOS);
+    boolean hasDrainedFeed = drainingFeeds.removeIf(Feed::isReady);
+    if (feeds.isEmpty() || !(pollInterval.tryRestart(nowNanos) || hasDrainedFeed)) {
       return;
     }
     endOffset = state.getOrder().getNextOffset();

@@ -11,10 +11,13 @@ abstract class ScanCursor {
   /** The owner may change this only while {@code isScanning} is false. */
   long nextOffset;
 
-  // Only the scheduler writes these three.
+  // Only the scheduler writes these four.
   boolean isScanning;
   boolean isBehind = true;
   long lastScanNanos = Long.MIN_VALUE;
+
+  /** The offsets that the last selection has covered if it has stopped at a match, or else 0. */
+  long stoppedOffsetCount;
 
   ScanCursor(SubscriptionFilter filter, long nextOffset) {
     this.filter = filter;

@@ -29,6 +29,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ScanScheduler {
   private static final int MAX_READ_BYTES = 2 << 20;
+
+  /** A catch-up scan for a cursor that accepts little reads this multiple of what it last took. */
+  private static final int READ_OFFSETS_PER_TAKEN_OFFSET = 4;
+
   private static final Comparator<ScanCursor> LOWEST_FIRST =
       Comparator.comparingLong(cursor -> cursor.nextOffset);
   private static final Comparator<ScanCursor> LONGEST_WAIT_FIRST =
@@ -173,9 +177,13 @@ final class ScanScheduler {
     slot.orderIndex = (slot.orderIndex + 1) % slot.orders.size();
     first.readAhead.prefetchResults(store, first.nextOffset, nowNanos);
     first.isScanning = true;
+    long usefulEndOffset =
+        first.stoppedOffsetCount == 0
+            ? Long.MAX_VALUE
+            : first.nextOffset + READ_OFFSETS_PER_TAKEN_OFFSET * first.stoppedOffsetCount;
     store.readResults(
         first.nextOffset,
-        store.findReadEndOffset(first.nextOffset),
+        Math.min(usefulEndOffset, store.findReadEndOffset(first.nextOffset)),
         _ -> true,
         MAX_READ_BYTES,
         batches -> {
@@ -271,6 +279,8 @@ final class ScanScheduler {
       cursor.isScanning = false;
       cursor.isBehind = selection.isStoppedAtMatch() || (cursor.isBehind && !isComplete);
       cursor.lastScanNanos = nowNanos;
+      cursor.stoppedOffsetCount =
+          selection.isStoppedAtMatch() ? selection.endOffset() - cursor.nextOffset : 0;
       cursor.nextOffset = selection.endOffset();
       cursor.handleSelection(selection, nowNanos);
     }

@@ -164,6 +164,18 @@ class SubscriberLimiterTest {
   }
 
   @Test
+  void aFilteredCallReportsWhenALargeResponseIsSent() {
+    ClientCall<?, ?> clientCall = startCalls(FILTERED, 1);
+    AtomicInteger drainCount = new AtomicInteger();
+    serverCalls.getFirst().call().setDrainHandler(drainCount::incrementAndGet);
+
+    serverCalls.getFirst().stream().send(createFilteredResponse(4 * WINDOW_BYTES));
+    clientCall.request(1);
+
+    waitUntil("the call reports that it is ready", () -> drainCount.get() == 1);
+  }
+
+  @Test
   void theNoticesOfShardsLeaveTheBuffersToUnfilteredSubscribers() {
     startCalls(UNFILTERED.toBuilder().setNoticesOnly(true).addShardIndexes(0).build(), 20);
 

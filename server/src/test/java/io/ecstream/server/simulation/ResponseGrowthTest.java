@@ -7,10 +7,13 @@ import io.ecstream.protocol.v1.StreamFilter;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
 import io.ecstream.protocol.v1.Subscription;
+import io.ecstream.server.runtime.Timeouts;
 import io.ecstream.server.sink.ClientConnection;
 import io.ecstream.server.sink.SinkRole;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -36,6 +39,19 @@ final class ResponseGrowthTest {
     for (int index = 1; index < sizes.size(); index++) {
       assertThat(sizes.get(index)).isLessThan(2 * sizes.get(index - 1));
     }
+  }
+
+  @Test
+  void smallResponsesOfAFilteredBacklogFollowEachOtherWithoutAPollInterval() {
+    createSubscription(true);
+    run.runForMillis(3000);
+    run.finishInput();
+    run.cluster.maxResponseBytes = 1;
+
+    List<Integer> sizes = readResponseSizes();
+
+    assertThat((long) sizes.size())
+        .isGreaterThan(TimeUnit.SECONDS.toNanos(1) / Timeouts.FILTER_POLL_INTERVAL_NANOS);
   }
 
   private void createSubscription(boolean hasFilter) {
