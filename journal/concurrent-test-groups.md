@@ -106,3 +106,16 @@ One run of 4,210 tests on 32 idle cores, shortly before release 0.5.0, took 1,14
 Three groups end within 23 s of each other, and the two with real clusters have no idle tail. So no order of the classes and no split of one can save more than 50 s.
 Even without the builds and the timed tests, the run would take 16.6 minutes. More JVMs do not help on [saturated cores](#why-it-is-not-faster).
 Reaching 15 minutes needs a quarter less work in the tests with real processes, which means fewer tests or [shared clusters](#not-tried). Neither was done for the release.
+
+## Starved tests
+
+Two submissions failed for one test each, and the machine had 250 runnable threads on 32 cores.
+
+| Failure | Cause | Change |
+| --- | --- | --- |
+| `ExportLostEventsTest` | [A bug of the export](bugs/kafka/export-refuses-position-after-skip.md), in 1 of 40 rounds on a busy machine | Fixed; 0 of 39 rounds afterwards, and a case that forces the order |
+| The set-up of `ControllerProcessTest` | Inferred, since its logs were gone. It allowed 30 s for cold JVMs, and did not wait for its sources. With autogroups, the test JVMs, the brokers, these nodes and the simulation share one scheduling group, while each launched node has its own | The set-up ends when the nodes are healthy or one exits. The waits of its faults are unchanged, which an independent model tester checked |
+| `IsolatedBrokerTest`, `OperatorViewTest` | Not reproduced | None |
+
+A failed test now prints its processes' logs. The simulation and the linters run under `SCHED_IDLE`, since niceness 10 still gave 200 threads the weight of 21.
+With 12 JVMs for the tests of real processes instead of 13, a run of 4,630 tests took 1,142 s. Its load average was still 250, which counts the idle-class threads; one late sample had 85 runnable threads of the normal class. So those tests now get 9 JVMs.

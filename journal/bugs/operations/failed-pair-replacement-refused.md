@@ -6,3 +6,4 @@
 - **Fix:** The command withdraws and adds in one request. From cluster version 6 on, the log checks only the final layout of a request that replaces pairs.
 - **Test:** `MemberChangesTest.replacesAPairThatHasTheOnlyMemberOfAZone`.
 - **Incomplete first fix:** the command's next request, which changes nothing, was still refused, because the check left out the joining pair.
+  An independent model tester then found that a repeat of the interrupted command was refused for the same reason.

@@ -10,3 +10,5 @@
 - **Cost:** one sync before the first session of a restored node. A node that has run since the restore cannot be restored again on its own; empty it instead.
 - **Rejected:** a random token per restore, which the hosts could share only through a further argument. Also a mark that refutes every longer log:
   a power loss after the controllers' first entry, or a node that starts late, would then stop the cluster.
+- **Regression of the first fix,** found by an independent model tester: a disk copy from just after the only restore has the same mark, so its node exited, and one such host kept the cluster down after a power loss.
+  Each restored node now gets a random id, which its session keeps (`RestoreTest.admitsADiskCopyFromJustAfterTheOnlyRestore`). Such a copy is still refused at cluster version 5, or if the node crashed between replacing its mark and opening its session; emptying it helps.

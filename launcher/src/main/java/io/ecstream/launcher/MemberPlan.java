@@ -107,7 +107,7 @@ final class MemberPlan {
           && Members.getHost(fileMember).equals(Members.getHost(member))
           && !fileMember.getZone().equals(member.getZone())) {
         throw new ConfigException(
-            "cluster.yaml has %s in zone '%s', but the cluster has recorded '%s'; use the recorded zones, or first record those of this file by restarting one source or sink with it"
+            "cluster.yaml has %s in zone '%s', but the cluster has recorded '%s'; use the recorded zones, or pass --record-zones to record those of this file"
                 .formatted(member.getId(), fileMember.getZone(), member.getZone()));
       }
     }

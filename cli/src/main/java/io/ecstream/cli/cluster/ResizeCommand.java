@@ -6,6 +6,7 @@ import io.ecstream.launcher.ClusterResizer;
 import io.ecstream.launcher.HostPlacement;
 import io.ecstream.launcher.LocalCluster;
 import io.ecstream.launcher.ResizeRequest;
+import io.ecstream.launcher.ZoneRecorder;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -61,6 +62,11 @@ final class ResizeCommand implements Callable<Integer> {
   @Mixin private ZoneOptions zoneOptions;
 
   @Option(
+      names = "--record-zones",
+      description = "First make the zones in cluster.yaml those of the running sources and sinks.")
+  private boolean recordsZones;
+
+  @Option(
       names = "--first-port",
       paramLabel = "PORT",
       description = "The first port on a host without nodes. Default: ${DEFAULT-VALUE}.")
@@ -93,6 +99,9 @@ final class ResizeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     PrintWriter errors = spec.commandLine().getErr();
+    if (recordsZones) {
+      ZoneRecorder.recordZones(LocalCluster.open(directory).getConfig());
+    }
     new ClusterResizer(directory)
         .resizeCluster(
             new ResizeRequest(

@@ -88,7 +88,7 @@ final class StatusCommand implements Callable<Integer> {
       HostPlacement.findZoneRisk(config).ifPresent(warnings::add);
     } else {
       warnings.add(
-          "the cluster does not use the zones that cluster.yaml has for %s; if this file is current, copy it to every host, and restart one source or sink. A node never returns to a zone name that it had on its host"
+          "the cluster does not use the zones that cluster.yaml has for %s; if this file is current, run 'ecstream cluster resize DIR --record-zones', and copy it to every host"
               .formatted(String.join(", ", mislabelledIds)));
     }
     members.findZoneError(config.nodes()).ifPresent(warnings::add);

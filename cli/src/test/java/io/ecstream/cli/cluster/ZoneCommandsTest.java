@@ -79,6 +79,24 @@ class ZoneCommandsTest {
   }
 
   @Test
+  void aNodeExitsUntilTheCorrectedZonesOfItsFileAreRecorded() throws Exception {
+    runner.runSuccessfully("cluster start cluster --job job.yaml --code 1+0 --zones 3");
+    ClusterConfig config = openCluster().getConfig();
+    ClusterConfigFile.rewriteFile(
+        config.withNodes(
+            config.nodes().stream()
+                .map(node -> node.id().equals("source-1") ? node.withZone("zone-2") : node)
+                .toList()),
+        openCluster().getConfigFile());
+    openCluster().killNodes(List.of("source-1"));
+    assertThat(runner.runExpectingFailure("cluster start cluster")).contains("--record-zones");
+
+    runner.runSuccessfully("cluster resize cluster --record-zones");
+
+    runner.runSuccessfully("cluster start cluster");
+  }
+
+  @Test
   void initPlacesTheNodesInTheNamedZones() throws Exception {
     runner.runSuccessfully(
         "cluster init hosts --job job.yaml --no-tls --zone a=a1,a2 --zone b=b1 --zone c=c1 --source-hosts a2,b1");

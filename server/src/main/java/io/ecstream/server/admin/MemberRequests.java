@@ -109,6 +109,10 @@ public final class MemberRequests {
           throw new IllegalArgumentException("node %s is no source or sink".formatted(nodeId));
         }
       }
+      request
+          .getZonesMap()
+          .values()
+          .forEach(zone -> ClusterConfigValidator.validateId("zone", zone));
       for (Member member : request.getAddedMembersList()) {
         if (member.getRole() == Member.Role.UNRECOGNIZED) {
           throw new IllegalArgumentException(

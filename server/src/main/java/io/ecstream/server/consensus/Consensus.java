@@ -29,10 +29,11 @@ public interface Consensus {
     boolean containsPosition(HistoryPosition position);
 
     /**
-     * Returns whether {@code witnessId} has a session after {@code incarnation}, or opens one in
-     * {@code unappliedEntries}.
+     * Returns whether {@code witnessId} has a session after the restore that wrote {@code mark}, or
+     * opens one in {@code unappliedEntries}, and none has the id of that restore.
      */
-    boolean hasLaterSession(String witnessId, long incarnation, List<ByteString> unappliedEntries);
+    boolean hasSessionOfOtherRestore(
+        String witnessId, HistoryPosition mark, List<ByteString> unappliedEntries);
 
     /** Returns the latest witness list that the applied entries confirm, or one of epoch 0. */
     WitnessList getConfirmedList();

@@ -162,9 +162,9 @@ final class LogApplier {
    */
   boolean continuesEarlierRestore(String witnessId, HistoryPosition mark) {
     return mark.hasRestoredIncarnation()
-        && stateMachine.hasLaterSession(
+        && stateMachine.hasSessionOfOtherRestore(
             witnessId,
-            mark.getRestoredIncarnation(),
+            mark,
             log.readEntriesAfter(appliedPosition.index(), Long.MAX_VALUE).stream()
                 .map(RaftEntry::getContent)
                 .toList());

@@ -21,6 +21,7 @@ import io.ecstream.server.wire.Pong;
 import io.ecstream.server.wire.Proposal;
 import io.ecstream.server.wire.Propose;
 import io.ecstream.server.wire.RemovalNotice;
+import io.ecstream.server.wire.SessionState;
 import io.ecstream.server.wire.StartSegment;
 import io.ecstream.server.wire.WitnessList;
 import io.ecstream.server.wire.WitnessReport;
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /** Orders the proposals of sources and sinks through consensus, and sends them the order. */
 public final class ControllerRole implements Role {
@@ -224,13 +226,22 @@ public final class ControllerRole implements Role {
     }
 
     @Override
-    public boolean hasLaterSession(
-        String witnessId, long incarnation, List<ByteString> unappliedEntries) {
-      return state.getSession(witnessId).getIncarnation() > incarnation
-          || unappliedEntries.stream()
-              .map(entry -> Protobufs.parseMessage(Proposal.parser(), entry))
-              .anyMatch(
-                  proposal -> proposal.hasOpenSession() && proposal.getNodeId().equals(witnessId));
+    public boolean hasSessionOfOtherRestore(
+        String witnessId, HistoryPosition mark, List<ByteString> unappliedEntries) {
+      SessionState session = state.getSession(witnessId);
+      List<Long> restoreIds =
+          Stream.concat(
+                  Stream.of(session)
+                      .filter(_ -> session.getIncarnation() > mark.getRestoredIncarnation())
+                      .map(SessionState::getRestoreId),
+                  unappliedEntries.stream()
+                      .map(entry -> Protobufs.parseMessage(Proposal.parser(), entry))
+                      .filter(
+                          proposal ->
+                              proposal.hasOpenSession() && proposal.getNodeId().equals(witnessId))
+                      .map(proposal -> proposal.getOpenSession().getRestoreId()))
+              .toList();
+      return !restoreIds.isEmpty() && !restoreIds.contains(mark.getRestoreId());
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.ecstream.config.ClusterConfigValidator;
 import io.ecstream.config.Members;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.ZoneRules;
+import io.ecstream.protocol.v1.ChangeMembersRequest;
 import io.ecstream.protocol.v1.Member;
 import io.ecstream.server.metadata.members.MemberTable;
 import io.ecstream.server.metadata.members.SinkPairTable;
@@ -24,6 +25,22 @@ final class MemberChangeValidator {
         .or(() -> findZoneError(state, addedMembers, removedIds));
   }
 
+  static Optional<String> findRelabellingError(MemberTable members, ChangeMembersRequest request) {
+    if (request.getAddedMembersCount() + request.getRemovedIdsCount() > 0) {
+      return Optional.of("a request with zones must have no added_members and no removed_ids");
+    }
+    return ZoneRules.findMemberError(
+            members.getMembership().getMembersList().stream()
+                .map(
+                    member ->
+                        member.toBuilder()
+                            .setZone(request.getZonesOrDefault(member.getId(), ""))
+                            .build())
+                .map(Members::toNode)
+                .toList())
+        .map(error -> "after this change, " + error);
+  }
+
   /** If every active member has a zone, those that remain active must survive the loss of one. */
   private static Optional<String> findZoneError(
       MetadataState state, List<Member> addedMembers, List<String> removedIds) {
@@ -40,19 +57,19 @@ final class MemberChangeValidator {
             .map(Members::toNode)
             .toList();
     boolean isVersion6 = state.getClusterVersion() >= ClusterVersion.V6;
-    Stream<Member> joiningMembers =
-        state.getMembers().getMembership().getMembersList().stream()
-            .filter(member -> isVersion6 && member.getState() == Member.State.STATE_JOINING)
-            .filter(member -> !removedIds.contains(member.getId()));
-    List<NodeConfig> extended =
+    List<Member> newMembers =
         Stream.concat(
-                remaining.stream(),
-                Stream.concat(joiningMembers, addedMembers.stream()).map(Members::toNode))
+                state.getMembers().getMembership().getMembersList().stream()
+                    .filter(member -> isVersion6 && member.getState() == Member.State.STATE_JOINING)
+                    .filter(member -> !removedIds.contains(member.getId())),
+                addedMembers.stream())
             .toList();
+    List<NodeConfig> extended =
+        Stream.concat(remaining.stream(), newMembers.stream().map(Members::toNode)).toList();
     // No sink can become active beside a pair that is down, so that pair must leave first.
     boolean replacesPair =
         isVersion6
-            && addedMembers.stream().anyMatch(member -> member.getRole() == Member.Role.ROLE_SINK)
+            && newMembers.stream().anyMatch(member -> member.getRole() == Member.Role.ROLE_SINK)
             && removedIds.stream().allMatch(id -> state.getSinkPairs().findPairOf(id) != null);
     return ZoneRules.findMemberError(extended)
         .or(

@@ -10,9 +10,9 @@ import io.ecstream.server.metadata.members.SinkPairTable;
 import io.ecstream.server.runtime.ClusterVersion;
 import io.ecstream.server.wire.MemberReport;
 import io.ecstream.server.wire.SinkPairState;
-import io.ecstream.server.wire.ZoneLabel;
 import io.grpc.Status;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -93,8 +93,12 @@ final class MemberChanges {
         MemberTable.readMembers(request.getAddedMembersList(), state.getClusterVersion()).stream()
             .filter(member -> members.findMember(member.getId()) == null)
             .toList();
+    Map<String, String> zonesById =
+        state.getClusterVersion() >= ClusterVersion.V6 ? request.getZonesMap() : Map.of();
     Optional<String> error =
-        MemberChangeValidator.findError(state, addedMembers, request.getRemovedIdsList());
+        zonesById.isEmpty()
+            ? MemberChangeValidator.findError(state, addedMembers, request.getRemovedIdsList())
+            : MemberChangeValidator.findRelabellingError(members, request);
     if (error.isPresent()) {
       return new Outcome.Failed(Status.INVALID_ARGUMENT.withDescription(error.get()));
     }
@@ -102,13 +106,26 @@ final class MemberChanges {
     // The repeat of an applied request succeeds, although that request has raised the epoch.
     boolean isApplied =
         addedMembers.isEmpty()
-            && request.getRemovedIdsList().stream().allMatch(members::isWithdrawn);
+            && request.getRemovedIdsList().stream().allMatch(members::isWithdrawn)
+            && members.getMembership().getMembersList().stream()
+                .allMatch(
+                    member ->
+                        member
+                            .getZone()
+                            .equals(zonesById.getOrDefault(member.getId(), member.getZone())));
     if (request.getExpectedEpoch() != 0 && request.getExpectedEpoch() != epoch && !isApplied) {
       return new Outcome.Failed(
           Status.OUT_OF_RANGE.withDescription(
               "nothing was changed: expected_epoch is %d, but the members have epoch %d"
                   .formatted(request.getExpectedEpoch(), epoch)));
     }
+    members.updateMembership(
+        builder ->
+            builder
+                .getMembersBuilderList()
+                .forEach(
+                    member ->
+                        member.setZone(zonesById.getOrDefault(member.getId(), member.getZone()))));
     addMembers(addedMembers);
     request.getRemovedIdsList().forEach(this::startLeaving);
     return Outcome.APPLIED;
@@ -199,17 +216,11 @@ final class MemberChanges {
         members.getMembership().getMembersList().stream()
             .filter(member -> !member.getId().equals(nodeId))
             .toList();
-    List<ZoneLabel> remainingLabels =
-        members.getMembership().getReplacedLabelsList().stream()
-            .filter(label -> !label.getNodeId().equals(nodeId))
-            .toList();
     members.updateMembership(
         builder ->
             builder
                 .clearMembers()
                 .addAllMembers(remaining)
-                .clearReplacedLabels()
-                .addAllReplacedLabels(remainingLabels)
                 .addRemovedIds(nodeId)
                 .removeCopyEndOffsets(nodeId));
     state.getSessions().closeSession(nodeId);

@@ -397,6 +397,9 @@ public final class MetadataState {
       tables.recordStart(nodeId);
       TableRules.releaseTables(this);
       sessions.openSession(nodeId, request.getToken(), request.getMaxResultIndexBytes());
+      if (request.getRestoreId() != 0 && getClusterVersion() >= ClusterVersion.V6) {
+        sessions.recordRestoreId(nodeId, request.getRestoreId());
+      }
     }
   }
 

@@ -38,6 +38,7 @@ final class SessionTable {
             .setIncarnation(incarnation)
             .setToken(token)
             .setMaxResultIndexBytes(maxResultIndexBytes)
+            .setRestoreId(getSession(nodeId).getRestoreId())
             .build());
   }
 
@@ -66,6 +67,10 @@ final class SessionTable {
   void setNextRecordIndex(String sourceId, long nextRecordIndex) {
     sessions.put(
         sourceId, getSession(sourceId).toBuilder().setNextRecordIndex(nextRecordIndex).build());
+  }
+
+  void recordRestoreId(String nodeId, long restoreId) {
+    sessions.put(nodeId, getSession(nodeId).toBuilder().setRestoreId(restoreId).build());
   }
 
   void recordDiskBytes(String nodeId, long diskBytes) {

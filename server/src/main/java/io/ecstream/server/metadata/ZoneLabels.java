@@ -4,19 +4,25 @@ import io.ecstream.config.Members;
 import io.ecstream.config.ZoneRules;
 import io.ecstream.protocol.v1.Member;
 import io.ecstream.server.wire.Membership;
-import io.ecstream.server.wire.ZoneLabel;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * How the cluster.yaml of a starting member changes the recorded zones, from cluster version 6 on.
+ * Nothing shows whether that file is older than the log, so it never changes which members share a
+ * zone: only {@code ChangeMembersRequest.zones} does, and a member that starts on another host.
  *
- * <p>A file changes the zones of all members or of none, so one zone never has two names. It must
- * be <i>current</i>: it has a zone for every member, has every other member on its recorded host,
- * and repeats no label that a later file has replaced. A member that starts on another host needs a
- * zone from its file, so that file must be current or agree with the log.
+ * <ul>
+ *   <li>A file with a zone for every member records them all, if it keeps the <i>grouping</i>: it
+ *       only renames zones, or gives members their first one. After a restore, it always does.
+ *   <li>With another grouping of the members on their recorded hosts, the member must not start.
+ *   <li>A member on another host takes its zone from its file, so that file must have the recorded
+ *       names.
+ *   <li>Any other file changes no zone.
+ * </ul>
  */
 final class ZoneLabels {
   private final Membership membership;
@@ -33,70 +39,78 @@ final class ZoneLabels {
 
   /** Returns why the member must not start. */
   Optional<String> findError() {
-    if (isRelabelling() || (hasMoved() && listConflictingMembers().isEmpty())) {
+    if (recordsAllZones()) {
+      return streamMembers().allMatch(this::hasRecordedZone) ? Optional.empty() : findLayoutError();
+    }
+    if (takesOwnZone()) {
       return findLayoutError();
     }
-    if (!hasMoved() || startingMember.getZone().isEmpty()) {
+    boolean lacksOwnZone = hasMoved() && !startingMember.getZone().isEmpty();
+    if (!lacksOwnZone && keepsGrouping(listComparableMembers())) {
       return Optional.empty();
     }
-    Member conflicting = listConflictingMembers().getFirst();
     return Optional.of(
-        "%s has moved to another host, and its cluster.yaml has %s in zone '%s', but the cluster has recorded '%s'; start it with the recorded zones, and change them afterwards"
+        "the zones in cluster.yaml are not those that the cluster has recorded: %s; start this node with the recorded zones, or first record those of this file with 'ecstream cluster resize DIR --record-zones'"
             .formatted(
-                startingMember.getId(),
-                conflicting.getId(),
-                getFileMember(conflicting).getZone(),
-                conflicting.getZone()));
+                streamMembers()
+                    .map(member -> "%s in '%s'".formatted(member.getId(), member.getZone()))
+                    .collect(Collectors.joining(", "))));
   }
 
   /** Call only without an error. */
   void applyZones(Membership.Builder builder) {
-    boolean isRelabelling = isRelabelling();
-    boolean takesOwnZone = hasMoved() && listConflictingMembers().isEmpty();
-    for (Member.Builder listed : builder.getMembersBuilderList()) {
-      Member member = listed.build();
-      String fileZone = getFileMember(member).getZone();
-      if (isRelabelling && !member.getZone().isEmpty() && !member.getZone().equals(fileZone)) {
-        builder.addReplacedLabels(createLabel(member));
-      }
-      if (isRelabelling || (takesOwnZone && member.getId().equals(startingMember.getId()))) {
-        listed.setZone(fileZone);
+    boolean recordsAllZones = recordsAllZones();
+    boolean takesOwnZone = takesOwnZone();
+    for (Member.Builder listed : builder.clearAwaitsZones().getMembersBuilderList()) {
+      if (recordsAllZones || (takesOwnZone && listed.getId().equals(startingMember.getId()))) {
+        listed.setZone(getFileZone(listed.build()));
       }
     }
   }
 
-  private boolean isRelabelling() {
-    return !listConflictingMembers().isEmpty()
-        && membership.getMembersList().stream().allMatch(this::isEntryCurrent);
+  private boolean recordsAllZones() {
+    if (!streamMembers().allMatch(this::hasFileZone)) {
+      return false;
+    }
+    // A first label describes a host, so it needs the host on which the member runs.
+    return membership.getAwaitsZones()
+        || (keepsGrouping(membership.getMembersList())
+            && streamMembers()
+                .filter(member -> member.getZone().isEmpty() && !member.equals(startingMember))
+                .allMatch(this::isOnRecordedHost));
   }
 
-  private boolean isEntryCurrent(Member member) {
-    return fileMembersById.containsKey(member.getId())
-        && !getFileMember(member).getZone().isEmpty()
-        && (isOnRecordedHost(member) || member.getId().equals(startingMember.getId()))
-        && !hasReplacedLabel(member);
+  private boolean takesOwnZone() {
+    return hasMoved()
+        && streamMembers().filter(this::isOnRecordedHost).allMatch(this::hasRecordedZone);
   }
 
-  private List<Member> listConflictingMembers() {
-    return membership.getMembersList().stream()
-        .filter(
-            member ->
-                isOnRecordedHost(member)
-                    ? !getFileMember(member).getZone().equals(member.getZone())
-                    : member.getId().equals(startingMember.getId()) && hasReplacedLabel(member))
-        .toList();
+  private List<Member> listComparableMembers() {
+    return streamMembers().filter(this::hasFileZone).filter(this::isOnRecordedHost).toList();
+  }
+
+  /**
+   * Returns whether any two of {@code members} share a zone in both the log and the file, or in
+   * neither.
+   */
+  private boolean keepsGrouping(List<Member> members) {
+    List<Member> labelled = members.stream().filter(member -> !member.getZone().isEmpty()).toList();
+    long combinationCount =
+        labelled.stream()
+            .map(member -> List.of(member.getZone(), getFileZone(member)))
+            .distinct()
+            .count();
+    return combinationCount == labelled.stream().map(Member::getZone).distinct().count()
+        && combinationCount == labelled.stream().map(this::getFileZone).distinct().count();
   }
 
   /** The file has passed the rules, but with pairs in its own order. */
   private Optional<String> findLayoutError() {
-    if (getFileMember(startingMember).getZone().isEmpty()) {
+    if (!hasFileZone(startingMember)) {
       return Optional.empty();
     }
     return ZoneRules.findMemberError(
-            membership.getMembersList().stream()
-                .map(this::getFileMember)
-                .map(Members::toNode)
-                .toList())
+            streamMembers().map(this::getFileMember).map(Members::toNode).toList())
         .map(
             error ->
                 "with the zones of cluster.yaml, %s. The order of the file does not change the pairs"
@@ -111,8 +125,16 @@ final class ZoneLabels {
     return Members.getHost(member).equals(Members.getHost(getFileMember(member)));
   }
 
-  private boolean hasReplacedLabel(Member member) {
-    return membership.getReplacedLabelsList().contains(createLabel(getFileMember(member)));
+  private boolean hasRecordedZone(Member member) {
+    return getFileZone(member).equals(member.getZone());
+  }
+
+  private boolean hasFileZone(Member member) {
+    return fileMembersById.containsKey(member.getId()) && !getFileZone(member).isEmpty();
+  }
+
+  private String getFileZone(Member member) {
+    return getFileMember(member).getZone();
   }
 
   /** Returns {@code member} itself if the file lacks it. */
@@ -120,11 +142,7 @@ final class ZoneLabels {
     return fileMembersById.getOrDefault(member.getId(), member);
   }
 
-  private static ZoneLabel createLabel(Member member) {
-    return ZoneLabel.newBuilder()
-        .setHost(Members.getHost(member))
-        .setZone(member.getZone())
-        .setNodeId(member.getId())
-        .build();
+  private Stream<Member> streamMembers() {
+    return membership.getMembersList().stream();
   }
 }

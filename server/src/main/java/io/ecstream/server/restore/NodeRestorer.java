@@ -99,7 +99,9 @@ public final class NodeRestorer {
     for (Map.Entry<NodeConfig, Disk> entry : disks.entrySet()) {
       if (entry.getKey().role() != NodeRole.CONTROLLER) {
         SegmentFileWriter history = SegmentFileWriter.createForHistory(entry.getValue(), random);
-        history.appendRecord(createMark(entry.getKey().id()).toByteString(), ByteString.EMPTY);
+        history.appendRecord(
+            createMark(entry.getKey().id(), random.nextLong() | 1).toByteString(),
+            ByteString.EMPTY);
         history.syncRecords();
         tableWriters.add(SegmentFileWriter.createForTables(entry.getValue(), random));
       }
@@ -136,17 +138,23 @@ public final class NodeRestorer {
             .hasLaggingSubscription(savedState.getOrder().getNextOffset())) {
       restored.getDefinitionBuilder().setFormatVersion(ClusterVersion.V6);
     }
+    // The backup's zones describe the hosts of its time.
+    if (restored.getDefinition().getFormatVersion() >= ClusterVersion.V6) {
+      restored.getMembershipBuilder().setAwaitsZones(true);
+    }
     return MetadataState.fromSnapshot(restored.build());
   }
 
   /**
    * Every restore of one file has the same position. The node's incarnation tells this restore from
-   * an earlier one, in whose log the node has opened a later session.
+   * an earlier one, in whose log the node has opened a later session without {@code restoreId}.
    */
-  private MetadataSnapshot createMark(String nodeId) {
+  private MetadataSnapshot createMark(String nodeId, long restoreId) {
     long incarnation = state.getSession(nodeId).getIncarnation();
     return state.createHistoryMark().toBuilder()
-        .putSessions(nodeId, SessionState.newBuilder().setIncarnation(incarnation).build())
+        .putSessions(
+            nodeId,
+            SessionState.newBuilder().setIncarnation(incarnation).setRestoreId(restoreId).build())
         .build();
   }
 

@@ -37,8 +37,8 @@ final class RecordedEntries implements Consensus.StateMachine {
   }
 
   @Override
-  public boolean hasLaterSession(
-      String witnessId, long incarnation, List<ByteString> unappliedEntries) {
+  public boolean hasSessionOfOtherRestore(
+      String witnessId, HistoryPosition mark, List<ByteString> unappliedEntries) {
     return false;
   }
 

@@ -239,43 +239,65 @@ class MemberChangesTest {
   }
 
   @Test
-  void aFileWithReplacedZonesChangesNone() {
+  void onlyARequestChangesWhichMembersShareAZone() {
     openLabelledCluster(MEMBERS);
-    List<Member> renamed = renameZones(labelMembers(MEMBERS), "eu-");
-    tryOpenSession("source-a", renamed, ClusterVersion.V6);
-    assertThat(getMembership().getMembersList()).isEqualTo(renamed);
-    driver.restoreFromSnapshot();
+    List<Member> corrected = new ArrayList<>(labelMembers(MEMBERS));
+    corrected.set(0, corrected.getFirst().toBuilder().setZone("zone-c").build());
+    assertThat(tryOpenSession("sink-b", corrected, ClusterVersion.V6)).isFalse();
+    assertThat(driver.state.getSession("sink-b").getRefusal())
+        .contains("source-a in 'zone-a'", "--record-zones");
 
-    assertThat(tryOpenSession("sink-b", labelMembers(MEMBERS), ClusterVersion.V6)).isTrue();
+    assertRefused(createZoneRequest(corrected.subList(1, 5)), "source-a has no zone");
+    assertThat(applyCommand("sink-a", createZoneRequest(corrected))).isEqualTo(Outcome.APPLIED);
 
-    assertThat(getMembership().getMembersList()).isEqualTo(renamed);
-  }
-
-  @Test
-  void aFileThatLacksAMemberOrItsHostChangesNoZone() {
-    openLabelledCluster(MEMBERS);
-    List<Member> renamed = renameZones(labelMembers(MEMBERS), "eu-");
-
-    assertThat(tryOpenSession("sink-b", renamed.subList(1, 5), ClusterVersion.V6)).isTrue();
-    assertThat(tryOpenSession("sink-b", moveFirstMember(renamed), ClusterVersion.V6)).isTrue();
-
+    assertThat(tryOpenSession("sink-b", labelMembers(MEMBERS), ClusterVersion.V6)).isFalse();
+    assertThat(tryOpenSession("sink-b", corrected, ClusterVersion.V6)).isTrue();
+    assertThat(getMembership().getMembersList()).isEqualTo(corrected);
+    assertThat(applyCommand("sink-a", createZoneRequest(labelMembers(MEMBERS))))
+        .isEqualTo(Outcome.APPLIED);
     assertThat(getMembership().getMembersList()).isEqualTo(labelMembers(MEMBERS));
   }
 
   @Test
-  void aMovedMemberStartsOnlyWithTheRecordedZones() {
+  void onlyAFileWithEveryMemberRenamesZones() {
+    openLabelledCluster(MEMBERS);
+    List<Member> renamed = renameZones(labelMembers(MEMBERS), "eu-");
+
+    assertThat(tryOpenSession("sink-b", renamed.subList(1, 5), ClusterVersion.V6)).isTrue();
+    assertThat(tryOpenSession("sink-b", MEMBERS, ClusterVersion.V6)).isTrue();
+    assertThat(getMembership().getMembersList()).isEqualTo(labelMembers(MEMBERS));
+
+    assertThat(tryOpenSession("sink-b", moveFirstMember(renamed), ClusterVersion.V6)).isTrue();
+    assertThat(getMembership().getMembersList()).isEqualTo(renamed);
+  }
+
+  @Test
+  void aMovedMemberStartsOnlyWithTheRecordedNames() {
     openLabelledCluster(MEMBERS);
     List<Member> renamed = renameZones(labelMembers(MEMBERS), "eu-");
     tryOpenSession("source-a", renamed, ClusterVersion.V6);
 
-    for (List<Member> outdated : List.of(labelMembers(MEMBERS), MEMBERS)) {
+    for (List<Member> outdated : List.of(labelMembers(MEMBERS).subList(0, 4), MEMBERS)) {
       assertThat(tryOpenSession("source-a", moveFirstMember(outdated), ClusterVersion.V6))
           .isFalse();
-      assertThat(driver.state.getSession("source-a").getRefusal())
-          .contains("source-a has moved", "has recorded 'eu-zone-b'");
     }
-    assertThat(tryOpenSession("source-a", moveFirstMember(renamed), ClusterVersion.V6)).isTrue();
-    assertThat(getMembership().getMembersList()).isEqualTo(moveFirstMember(renamed));
+    List<Member> moved = moveFirstMember(renamed);
+    moved.set(0, moved.getFirst().toBuilder().setZone("eu-zone-d").build());
+    assertThat(tryOpenSession("source-a", moved, ClusterVersion.V6)).isTrue();
+    assertThat(getMembership().getMembersList()).isEqualTo(moved);
+  }
+
+  @Test
+  void onlyTheFirstStartAfterARestoreRecordsAnotherGrouping() {
+    openLabelledCluster(MEMBERS);
+    driver.state.getMembers().updateMembership(builder -> builder.setAwaitsZones(true));
+    List<Member> corrected = new ArrayList<>(labelMembers(MEMBERS));
+    corrected.set(0, corrected.getFirst().toBuilder().setZone("zone-c").build());
+
+    assertThat(tryOpenSession("sink-b", corrected, ClusterVersion.V6)).isTrue();
+
+    assertThat(tryOpenSession("sink-a", labelMembers(MEMBERS), ClusterVersion.V6)).isFalse();
+    assertThat(getMembership().getMembersList()).isEqualTo(corrected);
   }
 
   @Test
@@ -303,6 +325,8 @@ class MemberChangesTest {
     assertThat(applyCommand("sink-a", createRequest(added, "sink-c", "sink-b")))
         .isEqualTo(Outcome.APPLIED);
     assertThat(applyCommand("sink-a", createRequest(added))).isEqualTo(Outcome.APPLIED);
+    assertThat(applyCommand("sink-a", createRequest(added, "sink-c", "sink-b")))
+        .isEqualTo(Outcome.APPLIED);
   }
 
   @Test
@@ -399,6 +423,12 @@ class MemberChangesTest {
             ChangeMembersRequest.newBuilder()
                 .addAllAddedMembers(addedMembers)
                 .addAllRemovedIds(List.of(removedIds)));
+  }
+
+  private static Command.Builder createZoneRequest(List<Member> members) {
+    ChangeMembersRequest.Builder request = ChangeMembersRequest.newBuilder();
+    members.forEach(member -> request.putZones(member.getId(), member.getZone()));
+    return Command.newBuilder().setChangeMembers(request);
   }
 
   private Membership getMembership() {

@@ -126,9 +126,9 @@ final class ReleasedEntries {
     }
 
     @Override
-    public boolean hasLaterSession(
-        String witnessId, long incarnation, List<ByteString> unappliedEntries) {
-      return target.hasLaterSession(witnessId, incarnation, unappliedEntries);
+    public boolean hasSessionOfOtherRestore(
+        String witnessId, HistoryPosition mark, List<ByteString> unappliedEntries) {
+      return target.hasSessionOfOtherRestore(witnessId, mark, unappliedEntries);
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.ecstream.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import io.ecstream.protocol.v1.BackupResults;
 import io.ecstream.protocol.v1.BackupResultsRequest;
 import io.ecstream.protocol.v1.BackupState;
@@ -17,6 +18,7 @@ import io.ecstream.server.wire.MetadataSnapshot;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -100,6 +102,28 @@ final class RestoreTest {
 
     assertThat(cluster.exitMessages).hasSize(4);
     assertThat(cluster.exitMessages.values()).allMatch(text -> text.contains("an earlier restore"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "4096, sink-0",
+    "4096, controller-0 source-0 sink-0",
+    "4, controller-0 source-0 sink-0"
+  })
+  void admitsADiskCopyFromJustAfterTheOnlyRestore(int snapshotInterval, String copiedIds)
+      throws IOException {
+    RestoredCluster cluster = restoreBackup(snapshotInterval);
+    Map<String, SimulatedDisk> copies =
+        Maps.toMap(
+            List.of(copiedIds.split(" ", -1)), id -> cluster.getDisk(id).copySyncedContent());
+    startCluster(cluster);
+    cluster.losePower();
+    cluster.disks.putAll(copies);
+
+    startCluster(cluster);
+
+    assertThat(cluster.exitMessages).isEmpty();
+    assertThat(cluster.listJoinedSinkIds()).hasSize(2);
   }
 
   /** Slow disks keep the marks of the restore while the controllers commit their first entries. */

@@ -64,6 +64,7 @@ final class CommandChannel {
   private final List<Member> fileMembers;
   private final MetadataLimits limits;
   private final long token;
+  private final long restoreId;
   private final VersionReporter versionReporter;
   private final Deque<PendingCommand> queue = new ArrayDeque<>();
   private final Interval retryInterval = Interval.ofNanos(PROPOSAL_RETRY_INTERVAL_NANOS);
@@ -78,8 +79,9 @@ final class CommandChannel {
   /** Gets the first attempt, and forwards it if it does not lead. Retries go to all controllers. */
   private String leaderId;
 
-  CommandChannel(Environment environment, ClusterConfig config) {
+  CommandChannel(Environment environment, ClusterConfig config, long restoreId) {
     this.environment = environment;
+    this.restoreId = restoreId;
     controllerIds = config.getNodeIds(NodeRole.CONTROLLER);
     leaderId = controllerIds.getFirst();
 
@@ -193,6 +195,7 @@ final class CommandChannel {
           OpenSession.newBuilder()
               .setExpectedIncarnation(session.getIncarnation())
               .setToken(token)
+              .setRestoreId(restoreId)
               .setMaxResultIndexBytes(environment.getMaxResultIndexBytes())
               .setDefinition(definition)
               .addAllMembers(fileMembers);

@@ -10,6 +10,7 @@ import io.ecstream.server.storage.RecordLog.StoredRecord;
 import io.ecstream.server.wire.HistoryPosition;
 import io.ecstream.server.wire.LineageSegment;
 import io.ecstream.server.wire.MetadataSnapshot;
+import io.ecstream.server.wire.SessionState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -66,7 +67,11 @@ final class HistoryGuard {
             .putAllSyncedCounts(mark.getSyncedCountsMap());
     mark.getSessionsMap()
         .values()
-        .forEach(session -> position.setRestoredIncarnation(session.getIncarnation()));
+        .forEach(
+            session ->
+                position
+                    .setRestoredIncarnation(session.getIncarnation())
+                    .setRestoreId(session.getRestoreId()));
     return position.build();
   }
 
@@ -94,9 +99,11 @@ final class HistoryGuard {
     mark.getSessionsMap()
         .forEach(
             (nodeId, restored) -> {
-              if (state.getSession(nodeId).getIncarnation() > restored.getIncarnation()) {
+              SessionState session = state.getSession(nodeId);
+              if (session.getIncarnation() > restored.getIncarnation()
+                  && session.getRestoreId() != restored.getRestoreId()) {
                 throw new FatalNodeException(
-                    "the controllers' history contradicts the restore of this node, because it continues an earlier restore of the same backup; restore the controllers too or, to join that history, empty this node's data_directory");
+                    "the controllers' history contradicts the restore of this node, because it continues an earlier restore of the same backup; to join that history, empty this node's data_directory, or to discard it, restore the controllers too");
               }
             });
   }

@@ -93,7 +93,8 @@ public final class MetadataReplica {
     historyGuard = new HistoryGuard(historyLog);
     witness = new CommitWitness(controllerIds);
     followSchedule = new FollowSchedule(controllerIds);
-    commandChannel = new CommandChannel(environment, config);
+    commandChannel =
+        new CommandChannel(environment, config, historyGuard.getMarkedPosition().getRestoreId());
     proposalListener = commandChannel::handleAppliedProposal;
     lastContactNanos = environment.getNanoTime();
     Gauge.builder(

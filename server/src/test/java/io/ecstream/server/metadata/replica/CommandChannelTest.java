@@ -39,7 +39,8 @@ class CommandChannelTest {
               createNode(CONTROLLER_ID, "127.0.0.1:1"),
               createNode(OTHER_CONTROLLER_ID, "127.0.0.1:4"),
               createNode("source-0", "127.0.0.1:2"),
-              createNode("source-1", "127.0.0.1:3")));
+              createNode("source-1", "127.0.0.1:3")),
+          /* restoreId= */ 0);
 
   @Test
   void proposesTheWaitingCommandsAsSoonAsThePreviousProposalIsApplied() {
