@@ -5,4 +5,4 @@
 - **Cause:** A column was text if most of its rows were no plain numbers, and hashing accepts any number of values.
 - **Fix:** `job init` and `run` refuse a column whose distinct values are to 90% numbers with one currency and unit. Up to 20 recurring values, such as `36 months`, stay text, since each learns its own weight.
 - **Test:** `HashInferenceTest.refusesNumbersThatAFormatOrAMarkerMakesText` and `hashesCodesAndAFewFormattedNumbers`.
-- **Cost:** Codes such as `101A` with one common suffix need `--hashed`.
+- **Cost:** The first rule [refused codes too](codes-refused-as-formatted-numbers.md).

@@ -150,7 +150,7 @@ final class FeatureInference {
   /** As text, each number would get a weight of its own, and their order would be lost. */
   private static void refuseFormattedNumbers(
       String name, ColumnProfile profile, CategoryCounts counts) {
-    Optional<String> example = FormattedNumbers.findExample(counts);
+    Optional<String> example = FormattedNumbers.findExample(counts, profile.numbers().count());
     CsvException textFault = profile.firstTextFault();
     if (example.isPresent() && textFault != null) {
       throw new CsvException(

@@ -45,7 +45,8 @@ class HashInferenceTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"%d.5%%", "$%d.50", "\"%d,50 \u20ac\"", "%d kg", "(%d)", "-"})
+  @ValueSource(
+      strings = {"%d.5%%", "$%d.50", "\"%d,50 \u20ac\"", "%d kg", "%dkg", "%d.5GB", "(%d)", "-"})
   void refusesNumbersThatAFormatOrAMarkerMakesText(String format) throws IOException {
     Path file =
         writeRows(
@@ -64,12 +65,33 @@ class HashInferenceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"UA%d, 100", "Zone %d, 100", "%d Main St, 100", "N%dAA, 100", "%d months, 3"})
+  @CsvSource({
+    "UA%d, 100",
+    "Zone %d, 100",
+    "%d Main St, 100",
+    "N%dAA, 100",
+    "%dA, 100",
+    "%d-Jan, 30",
+    "192.168.178.%d, 40",
+    "%d months, 3"
+  })
   void hashesCodesAndAFewFormattedNumbers(String format, int valueCount) throws IOException {
     assertThat(
             inferJob(writeRows("a", 900, row -> format.formatted(row % valueCount)))
                 .listHashedFeatures())
         .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"%d pallets, 900", "1000000%04dDE, 1"})
+  void omitsASingleQuantityAndUniqueCodes(String format, int rowInterval) throws IOException {
+    Path file =
+        writeRows(
+            "x,note",
+            900,
+            row -> row % 7 + "," + (row % rowInterval == 0 ? format.formatted(row) : ""));
+
+    assertThat(inferJob(file).features()).hasSize(1);
   }
 
   @Test
