@@ -1,10 +1,12 @@
 package io.ecstream.cli.csv;
 
+import com.google.common.collect.EvictingQueue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>For the first row, the sum of all other rows.
  *   <li>For one of the last {@link #MAX_FOOTER_ROW_COUNT} rows, and for any row with such values in
- *       two columns, the sum of all rows above it, which alone count as other magnitudes.
+ *       two columns that are not proportional, the sum of all rows above it, which alone count as
+ *       other magnitudes.
  *   <li>For a row with a field such as "north Total" in an input without ids, the sum of the
  *       consecutive rows above it that have "north" in one column. A blank field continues such a
  *       group, as in a pivot table. Only the rows above count as other magnitudes.
@@ -30,6 +33,11 @@ public final class TotalsSumCheck {
 
   /** Sums can be followed by averages, minima, maxima and counts. */
   static final int MAX_FOOTER_ROW_COUNT = 5;
+
+  private static final int PROPORTION_ROW_COUNT = 100;
+
+  /** Allows for rounding and for a varying rate, as between two currencies. */
+  private static final double PROPORTION_TOLERANCE = 0.1;
 
   /** A row of totals, at {@code index} of its block. */
   public record TotalsRow(int index, long line, String columnName) {
@@ -84,6 +92,8 @@ public final class TotalsSumCheck {
   private final double[] maxMagnitudes;
   private final long[] nonzeroCounts;
 
+  private final Queue<Row> recentRows = EvictingQueue.create(PROPORTION_ROW_COUNT);
+
   /** The columns in which the first row exceeds all later ones. */
   private final BitSet firstRowMaxima = new BitSet();
 
@@ -126,9 +136,10 @@ public final class TotalsSumCheck {
       if (column >= 0) {
         trailingRow = new TotalsRow(row.index(), row.line(), valueNames.get(column));
         trailingRowNumber = rowCount;
-        (findSumColumn(row, column + 1) >= 0 ? subtotalRows : blockCandidates).add(trailingRow);
+        (hasIndependentSum(row, column) ? subtotalRows : blockCandidates).add(trailingRow);
       }
       addRow(row);
+      recentRows.add(row);
       rowCount++;
     }
     return subtotalRows;
@@ -156,6 +167,27 @@ public final class TotalsSumCheck {
       }
     }
     return -1;
+  }
+
+  /** A chance match of {@code column} recurs in each column that is proportional to it. */
+  private boolean hasIndependentSum(Row row, int column) {
+    int other = findSumColumn(row, column + 1);
+    while (other >= 0 && areProportional(column, other)) {
+      other = findSumColumn(row, other + 1);
+    }
+    return other >= 0;
+  }
+
+  /** Compares the shares that the recent rows have in the nonzero sums of two columns. */
+  private boolean areProportional(int column, int other) {
+    double shareSum = 0;
+    double differenceSum = 0;
+    for (Row row : recentRows) {
+      double share = row.values()[column] / sums[column];
+      shareSum += Math.abs(share);
+      differenceSum += Math.abs(share - row.values()[other] / sums[other]);
+    }
+    return differenceSum <= PROPORTION_TOLERANCE * shareSum;
   }
 
   /** Returns the first row, if it totals the later ones that were added. */

@@ -127,12 +127,21 @@ class TotalsRowTest extends CsvReaderFixture {
 
   @Test
   void refusesTheSumsOfTwoColumnsInAnyRow() {
-    assertRefusal("x,y\n" + "1,2\n".repeat(20) + "20,40\n" + "1,2\n".repeat(20), 22, 20);
+    assertRefusal("x,y\n" + "1,1\n1,3\n".repeat(10) + "20,40\n" + "1,2\n".repeat(20), 22, 20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1,250\n2,500\n", "1,248\n2,502\n"})
+  void countsTheSumsOfProportionalColumnsAsOne(String rows) throws Exception {
+    String content = "x,y\n" + rows.repeat(5) + "15,3750\n";
+
+    assertThat(readEvents(content + rows.repeat(5))).hasSize(21);
+    assertRefusal(content, 12, 10);
   }
 
   @Test
   void refusesTheUncaptionedTotalOfAPipeOnlyWithTheSumsOfTwoColumns() throws Exception {
-    String content = "x,y\n" + "1,2\n".repeat(20);
+    String content = "x,y\n" + "1,1\n1,3\n".repeat(10);
     System.setIn(new ByteArrayInputStream((content + "20,2\n").getBytes(UTF_8)));
     assertThat(readEvents(STANDARD_INPUT)).hasSize(21);
 
