@@ -6,4 +6,4 @@
 - **Fix:** Any value of a text column counts, also an unknown category, unless a space follows a delimiter of the line in an unpadded file.
 - **Rejected:** Counting every nonempty value. That refuses a multi-line address such as `Springfield, IL, USA`.
 - **Test:** `TextJobTest`, for hashed columns and for categories.
-- **Cost:** For a job without numeric columns, a title with a value in each column is refused, and so is a multi-line text with two lines that each have a field for every column.
+- **Cost:** For a job without numeric columns, a title with a value in each column is refused, and so is a multi-line text with two lines that each have a field for every column. The rule was incomplete and too strict, and [was replaced](text-rows-judged-line-by-line.md).

@@ -112,10 +112,10 @@ public record CsvHeader(
         .count();
   }
 
-  void checkSkippedLines(List<String> skippedLines, EventLineMatcher matcher) {
+  void checkSkippedLines(List<String> skippedLines, Predicate<String> isEvent) {
     List<Integer> eventLines =
         IntStream.rangeClosed(1, skippedLines.size())
-            .filter(number -> matcher.matchesSkippedLine(skippedLines.get(number - 1)))
+            .filter(number -> isEvent.test(skippedLines.get(number - 1)))
             .boxed()
             .toList();
     if (!eventLines.isEmpty()) {

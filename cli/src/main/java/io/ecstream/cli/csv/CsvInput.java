@@ -107,23 +107,29 @@ public final class CsvInput implements Closeable {
    */
   public <T> BlockPipeline<T> parseBlocks(
       int maxRowCount, EventLayout layout, int[] numberColumns, Function<UnparsedRows, T> parser) {
-    return new BlockPipeline<>(splitBlocks(maxRowCount, layout, numberColumns, _ -> false), parser);
+    return new BlockPipeline<>(
+        splitBlocks(maxRowCount, layout, numberColumns, new int[0], _ -> false), parser);
   }
 
   /**
    * Like {@link #parseBlocks}, but starts no thread and returns the unparsed blocks.
    *
+   * @param textColumns the columns of the job in which any text is valid
    * @param hasCategory tests whether the fields of a line have a category of the job
    */
   BlockPipeline.BlockSource<UnparsedRows> splitBlocks(
       int maxRowCount,
       EventLayout layout,
       int[] numberColumns,
+      int[] textColumns,
       Predicate<List<String>> hasCategory) {
     EventLineMatcher matcher = new EventLineMatcher(header, layout, numberColumns, hasCategory);
-    header.checkSkippedLines(skippedLines, matcher);
+    header.checkSkippedLines(skippedLines, matcher::matchesSkippedLine);
+    TextRowCheck textRowCheck = new TextRowCheck(header, matcher, textColumns, skippedLines);
     Function<CsvInput, RecordSplitter> createSplitter =
-        input -> new RecordSplitter(input.text, header, layout, matcher, maxRowCount, allowsNul);
+        input ->
+            new RecordSplitter(
+                input.text, header, layout, matcher, textRowCheck, maxRowCount, allowsNul);
     RecordSplitter splitter = createSplitter.apply(this);
     return () -> {
       if (numberParsers == null) {

@@ -74,7 +74,11 @@ public final class EventCsvReader implements Closeable {
     this.readsEmptyRows = layout.eventId() < 0;
     this.rowBlocks =
         input.splitBlocks(
-            job.getMaxRequestEvents(), layout, parser.getNumberColumns(), parser::hasCategory);
+            job.getMaxRequestEvents(),
+            layout,
+            parser.getNumberColumns(),
+            parser.getTextColumns(),
+            parser::hasCategory);
   }
 
   /** Opens {@code file}, which is standard input if it is "-". */

@@ -49,28 +49,34 @@ final class EventLineMatcher {
    * title such as "Year,2024,,".
    */
   boolean matchesSkippedLine(String line) {
-    List<String> rawFields = splitFields(line);
-    List<String> fields = rawFields.stream().map(String::strip).toList();
+    List<String> fields = splitFields(line);
     return hasColumns(fields)
-        && (resemblesEvent(fields) || isValidEvent(fields, rawFields))
+        && (resemblesEvent(fields) || isValidEvent(fields))
         && hasThirdValue(fields);
   }
 
   /** Returns whether a line of a record with a quoted line break is an event. */
   boolean matchesQuotedLine(String line) {
-    List<String> rawFields = splitFields(line);
-    List<String> fields = rawFields.stream().map(String::strip).toList();
+    List<String> fields = splitFields(line);
     return hasColumns(fields)
-        && (isValidEvent(fields, rawFields) || (resemblesEvent(fields) && hasThirdValue(fields)));
+        && (isValidEvent(fields) || (resemblesEvent(fields) && hasThirdValue(fields)));
   }
 
-  private List<String> splitFields(String line) {
+  /** Returns whether there is a field for each named column, and none that its column refuses. */
+  boolean hasValidFields(List<String> fields) {
+    return hasColumns(fields)
+        && (eventIdColumn < 0 || !fields.get(eventIdColumn).isEmpty())
+        && Arrays.stream(numberColumns)
+            .noneMatch(column -> column != labelColumn && NumberParser.isText(fields.get(column)));
+  }
+
+  List<String> splitFields(String line) {
     String unquotedLine =
         QUOTED_TEXT
             .matcher(line)
             .replaceAll(match -> Matcher.quoteReplacement(match.group().replace(delimiter, "")))
             .replace("\"", "");
-    return List.of(delimiterPattern.split(unquotedLine, -1));
+    return Arrays.stream(delimiterPattern.split(unquotedLine, -1)).map(String::strip).toList();
   }
 
   /** Returns whether there is a field for each named column, and a valid label. */
@@ -79,11 +85,9 @@ final class EventLineMatcher {
   }
 
   /** Returns whether there is an id, a number or a category, and no text in a numeric column. */
-  private boolean isValidEvent(List<String> fields, List<String> rawFields) {
-    return (eventIdColumn < 0 || !fields.get(eventIdColumn).isEmpty())
-        && Arrays.stream(numberColumns)
-            .noneMatch(column -> column != labelColumn && NumberParser.isText(fields.get(column)))
-        && (hasCategory.test(rawFields)
+  private boolean isValidEvent(List<String> fields) {
+    return hasValidFields(fields)
+        && (hasCategory.test(fields)
             || Arrays.stream(numberColumns).anyMatch(column -> !fields.get(column).isEmpty()));
   }
 
@@ -97,7 +101,7 @@ final class EventLineMatcher {
             .anyMatch(field -> DIGIT.matchesAnyOf(field) && !NumberParser.isText(field));
   }
 
-  private boolean hasThirdValue(List<String> fields) {
+  boolean hasThirdValue(List<String> fields) {
     return fields.stream().filter(field -> !field.isEmpty()).count() >= Math.min(3, minFieldCount);
   }
 

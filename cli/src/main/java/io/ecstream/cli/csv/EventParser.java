@@ -118,6 +118,10 @@ final class EventParser {
         .toArray();
   }
 
+  int[] getTextColumns() {
+    return featureParser.listTextIndexes().toArray();
+  }
+
   RowSequencer createSequencer(CommittedPrefix prefix) {
     return new RowSequencer(
         header, layout.eventId(), prefix, new TotalsSumCheck(header, summedNames));
@@ -139,7 +143,7 @@ final class EventParser {
             if (hasNul) {
               requireNoNul(row);
             }
-            collector.addRow(row);
+            collector.addRow(row, block.enclosesTextRows(row));
             if (identityParser != null) {
               identities.add(identityParser.apply(row));
             }
@@ -190,8 +194,11 @@ final class EventParser {
     private long minusOneLine;
     private long lastLine;
 
-    void addRow(CsvRow row) {
-      CsvException fault = findFault(row);
+    void addRow(CsvRow row, boolean enclosesTextRows) {
+      CsvException fault =
+          enclosesTextRows
+              ? new CsvException(header.inputName(), row.getLine(), RecordSplitter.QUOTE_FAULT)
+              : findFault(row);
       if (fault != null) {
         faultsByRow.put(rowCount, fault);
       }

@@ -16,7 +16,6 @@ final class FeatureParser {
   private final int[] headerIndexes;
   private final int featureCount;
   private final String inputName;
-  private final boolean isPadded;
   private final LabelFeatureCheck labelFeatureCheck;
 
   /** The indexes in {@link #columns} of the sent job's text columns. */
@@ -40,7 +39,6 @@ final class FeatureParser {
     headerIndexes = header.getColumns(featureColumns.stream().map(FeatureColumn::getName).toList());
     featureCount = job.getFeaturesCount();
     inputName = header.inputName();
-    isPadded = header.isPadded();
     labelFeatureCheck = new LabelFeatureCheck(job);
     acceptsText = new boolean[columns.length];
     isRemoved = new boolean[columns.length];
@@ -67,6 +65,12 @@ final class FeatureParser {
   IntStream listNumberIndexes() {
     return IntStream.range(0, columns.length)
         .filter(index -> !columns[index].isCategorical())
+        .map(index -> headerIndexes[index]);
+  }
+
+  IntStream listTextIndexes() {
+    return IntStream.range(0, columns.length)
+        .filter(index -> columns[index].isCategorical())
         .map(index -> headerIndexes[index]);
   }
 
@@ -100,20 +104,11 @@ final class FeatureParser {
     return null;
   }
 
-  /**
-   * Returns whether {@code fields}, which are unstripped and follow the header's order, have a
-   * value of a text column. That is a category, or any text unless the line is prose: prose has a
-   * space after a delimiter, and the rows of an unpadded file do not.
-   */
+  /** Returns whether one of {@code fields}, which follow the header's order, is a category. */
   boolean hasCategory(List<String> fields) {
-    boolean isProse = !isPadded && fields.stream().skip(1).anyMatch(field -> field.startsWith(" "));
     return IntStream.range(0, columns.length)
         .filter(index -> columns[index].isCategorical() && headerIndexes[index] < fields.size())
-        .anyMatch(
-            index -> {
-              String field = fields.get(headerIndexes[index]);
-              return columns[index].hasCategory(field) || (!isProse && !field.isBlank());
-            });
+        .anyMatch(index -> columns[index].hasCategory(fields.get(headerIndexes[index])));
   }
 
   private void encodeText(CsvRow row, int index, double[] features) {

@@ -5,7 +5,9 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import java.io.IOException;
 import java.nio.CharBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -22,12 +24,21 @@ final class RecordSplitter {
    *     or 0
    * @param emptyRowLines for each row of empty values that counts in {@code rowCount}, the line
    *     before the next nonempty row. That row may be in a later block
+   * @param enclosingLines the first line of each row that {@link TextRowCheck#enclosesRows}
    */
   record TextBlock(
-      String text, long firstLine, int rowCount, long unterminatedLine, List<Long> emptyRowLines) {}
+      String text,
+      long firstLine,
+      int rowCount,
+      long unterminatedLine,
+      List<Long> emptyRowLines,
+      Set<Long> enclosingLines) {}
 
   static final String NUL_FAULT =
       "has a NUL character, as a damaged or partly copied file does; copy the file again or, if the original has NUL characters too, remove them";
+
+  static final String QUOTE_FAULT =
+      "a quoted field contains whole rows; remove the stray quote, or enclose the field in quotes and double each quote in it; if it is quoted correctly, remove its line breaks";
 
   private static final int READ_CHARS = 1 << 16;
   private static final int MAX_RECORD_CHARS = BoundedLineReader.MAX_LINE_CHARS;
@@ -37,6 +48,7 @@ final class RecordSplitter {
   private final CsvHeader header;
   private final String headerLetters;
   private final EventLineMatcher eventLineMatcher;
+  private final TextRowCheck textRowCheck;
   private final int maxRowCount;
   private final boolean allowsNul;
 
@@ -48,6 +60,7 @@ final class RecordSplitter {
   private final @Nullable Pattern emptyRowPattern;
 
   private final List<Long> emptyRowLines = new ArrayList<>();
+  private final Set<Long> enclosingLines = new HashSet<>();
 
   /** The empty rows since the last nonempty one that are not yet in a block. */
   private long pendingEmptyRowCount;
@@ -73,6 +86,9 @@ final class RecordSplitter {
   private boolean isInQuotes;
   private boolean isQuotedField;
   private boolean hasQuotedLineBreak;
+  private boolean enclosesTextRows;
+  private boolean hasSpacedRows;
+  private boolean areSkippedLinesChecked;
   private boolean hasNul;
   private int carriageReturnEnd = -1;
   private boolean isExhausted;
@@ -83,6 +99,7 @@ final class RecordSplitter {
       CsvHeader header,
       EventLayout layout,
       EventLineMatcher eventLineMatcher,
+      TextRowCheck textRowCheck,
       int maxRowCount,
       boolean allowsNul) {
     this.allowsNul = allowsNul;
@@ -93,6 +110,8 @@ final class RecordSplitter {
         CharMatcher.forPredicate(Character::isLetterOrDigit)
             .retainFrom(String.join("", header.names()));
     this.eventLineMatcher = eventLineMatcher;
+    this.textRowCheck = textRowCheck;
+    this.hasSpacedRows = header.isPadded();
     this.maxRowCount = maxRowCount;
     this.line = header.line() + 1;
     this.blockLine = line;
@@ -134,7 +153,8 @@ final class RecordSplitter {
             blockLine,
             rowCount,
             hasPendingRow ? 0 : unterminatedLine,
-            List.copyOf(emptyRowLines));
+            List.copyOf(emptyRowLines),
+            Set.copyOf(enclosingLines));
     startBlock();
     return block;
   }
@@ -207,10 +227,11 @@ final class RecordSplitter {
 
   private void endRecord() {
     if (hasQuotedLineBreak && countEventLines() > 1) {
-      stopReading(
-          "a quoted field contains whole rows; remove the stray quote, or enclose the field in quotes and double each quote in it; if it is quoted correctly, remove its line breaks");
+      stopReading(QUOTE_FAULT);
       return;
     }
+    enclosesTextRows =
+        hasQuotedLineBreak && textRowCheck.enclosesRows(getRecordText(), hasSpacedRows);
     hasQuotedLineBreak = false;
     if (emptyRowPattern != null
         && emptyRowPattern
@@ -229,8 +250,33 @@ final class RecordSplitter {
       pendingEmptyRowCount = 0;
       hasPendingRow = false;
       startRecord();
+    } else {
+      hasSpacedRows = hasSpacedRows || hasSpaceAfterFirstField();
+      if (!areSkippedLinesChecked) {
+        checkSkippedLines(getRecordText());
+      }
     }
     hasNul = false;
+  }
+
+  /** Returns whether the record's first field has no quote, and a space follows its delimiter. */
+  private boolean hasSpaceAfterFirstField() {
+    for (int index = recordStart; index < position - 1 && buffer[index] != '"'; index++) {
+      if (buffer[index] == header.delimiter()) {
+        return buffer[index + 1] == ' ';
+      }
+    }
+    return false;
+  }
+
+  private void checkSkippedLines(@Nullable String firstRow) {
+    areSkippedLinesChecked = true;
+    try {
+      textRowCheck.checkSkippedLines(firstRow, hasSpacedRows);
+    } catch (CsvException e) {
+      failure = e;
+      isExhausted = true;
+    }
   }
 
   /** Returns whether {@link UnparsedRows} skips the record, as by {@link CsvRow#isBlank}. */
@@ -289,6 +335,9 @@ final class RecordSplitter {
       pendingEmptyRowCount--;
       emptyRowLines.add(recordLine - 1);
     } else {
+      if (enclosesTextRows) {
+        enclosingLines.add(recordLine);
+      }
       hasPendingRow = false;
       startRecord();
     }
@@ -311,6 +360,7 @@ final class RecordSplitter {
     blockLine = recordLine;
     rowCount = 0;
     emptyRowLines.clear();
+    enclosingLines.clear();
   }
 
   private void fillBuffer() throws IOException {
@@ -330,6 +380,9 @@ final class RecordSplitter {
       stopReading("a quote is not closed before the end of the input");
     } else {
       endRecord();
+      if (!areSkippedLinesChecked && failure == null) {
+        checkSkippedLines(null);
+      }
       unterminatedLine = hasPendingRow ? recordLine : 0;
       isExhausted = true;
     }

@@ -65,4 +65,9 @@ public final class UnparsedRows {
       action.accept(CsvRow.createEmptyRow(header, numberParsers, lines.remove()));
     }
   }
+
+  /** Returns whether {@code row} of this block has a quoted field whose lines are rows of text. */
+  boolean enclosesTextRows(CsvRow row) {
+    return !block.enclosingLines().isEmpty() && block.enclosingLines().contains(row.getLine());
+  }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ecstream.config.JobDescriptions;
 import io.ecstream.config.JobFile;
 import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.v1.JobDescription;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -36,6 +37,11 @@ class TextJobTest extends CsvReaderFixture {
         "event_id,remark,x,y\nAA,\"fragile,UA,ORD\nAB,none,UA,\nAC,12\",DL,ORD\n",
         "event_id,label,x,y,remark\r\nAA,,UA,ORD,\"fragile\r\nAB,,UA,ORD,wide\"\r\n",
         "event_id, x, y\nAA, UA, \"Premium boxes\nAB, AA, pipes 12\"\n",
+        "event_id,x,y\nA1,\"UA, ORD\nA2,AA, ATL\nA3,DL\", BOS\n",
+        "event_id,x,y\nA1,UA,\"ORD\nA2,AA, ATL\"\n",
+        "event_id,x,y\nA1,UA,\"boxes, large\nA2,AA,pipes 12\"\n",
+        "event_id,x,y\nA1,UA,\"ORD\nA2,AA\n\nA3,AA,ATL\nA4,DL,BOS\"\n",
+        "event_id,x,y,note\nAA,,,\"fragile\nAB,,,none\nAC,,,wide\"\n",
         "x\ty\nUA\t\"Premium boxes\nAA\tpipes 12\"\n",
         "event_id,remark,x,y\nAA,\"fragile,1,2\nAB,none,3,\nAC,12\",5,6\n"
       })
@@ -52,6 +58,10 @@ class TextJobTest extends CsvReaderFixture {
         "event_id,address,x,y\n1,\"Acme, Inc, Sales\nSpringfield, IL\",UA,ORD\n",
         "event_id,remark,x,y\n77,\"Dear Bob,,\nthanks, regards\",1,2\n",
         "stream,event_id,label,x,y,remark\na,1,0,1,2,\"Items:\nnuts, 2, bolts, 4, 5, 6\"\n",
+        "x,y\nUA,\"Hello,\nplease call first.\nRegards,\nAnn\"\n",
+        "x,y\nUA,\"Hello,\nRegards,\nAnn\"\n",
+        "Period,May,June,,\n\nx,y,depot,note,label\nUA,ORD,north,none,1\n",
+        "Period,May,June,\nExported by,Ann,Lee,\ndepot,x,y,note\nnorth,UA,ORD,none\n",
         "Flights of May\nevent_id,x,y\nAA,UA,ORD\n",
         "Flights, all carriers, May\nevent_id,x,y\nAA,UA,ORD\n",
         "Report,May,\nevent_id,x,y\nAA,UA,ORD\n",
@@ -66,6 +76,11 @@ class TextJobTest extends CsvReaderFixture {
       strings = {
         "S-1,UA,ORD\nS-2,AA,ATL\nevent_id,x,y\n",
         "AA,1,2\nAB,UA,ORD\nevent_id,x,y\nAC,3,4\n",
+        "A1,UA, ORD\nevent_id,x,y\nA2,AA, ATL\n",
+        "A1, UA, ORD\nevent_id,x,y\nA2, AA, ATL\n",
+        "A1,UA,\nevent_id,x,y\nA2,AA,\n",
+        "A1,UA,\nA2,UA,\nA3,UA,\nA4,UA,\nevent_id,x,y\n",
+        "A1,a,b,\nA2,a,b,\nA3,a,b,\nA4,a,b,\nevent_id,x,y,note\nA5,a,b,late\n",
         "AA;ORD\nUA;ATL\nx;y\n"
       })
   void refusesEventsAboveTheHeader(String content) {
@@ -114,6 +129,37 @@ class TextJobTest extends CsvReaderFixture {
     assertThatThrownBy(() -> readEvents(file))
         .hasMessageContainingAll("line 3", "column 'y'", "rounded");
     assertThat(countCommittedEvents(file)).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n", "\r"})
+  void refusesQuotedRowsOnlyInAnUncommittedRow(String lineBreak) throws Exception {
+    String content = "x,y\nUA,\"a\nb\"\n\nUA,\"Dock 4\nMon,Tue\"\nAA,c\n".replace("\n", lineBreak);
+    Path file = Files.writeString(directory.resolve("a.csv"), content);
+
+    assertThatThrownBy(() -> readEvents(file)).hasMessageContainingAll("line 5", "whole rows");
+    assertThat(describeEvents()).hasSize(1);
+    assertThat(countCommittedEvents(file)).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 500})
+  void refusesQuotedRowsWithTheSpacesOfAnEarlierRow(int blockSize) {
+    job.setMaxRequestEvents(blockSize);
+
+    assertThatThrownBy(() -> readEvents("event_id,x,y\nA1, a, b\nA2,\"a, b\nA3, a\", b\n"))
+        .hasMessageContainingAll("line 3", "whole rows");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Period,2024-01-01,2024-03-31,,", "Delay report,Exported by,Ann Lee,,"})
+  void tellsATitleFromARowWithoutNumbers(String line) throws Exception {
+    job.addFeatures(JobDescription.Feature.newBuilder().setName("distance").setScale(1));
+    String start = line + "\n\ndepot,x,y,distance,label\n";
+
+    assertThat(readEvents(start + "north,UA,ORD,815,1\n")).hasSize(1);
+    assertThatThrownBy(() -> readEvents(start + "north,UA,ORD,,\n"))
+        .hasMessageContaining("line 1 looks like an event");
   }
 
   @Test
