@@ -75,8 +75,9 @@ final class ModelSender {
     if (isComplete || attempt.isCoded) {
       sendVersions(attempt, nowNanos);
     }
-    // The remainder of an attempt may have been evicted from the early inputs.
-    return isComplete || last.isFinished();
+    // No attempt may stay after its tasks have left the window, since their models retain every
+    // later version of the table. Its remainder may have been evicted from the early inputs.
+    return isComplete || last.isFinished() || last.isDiscarded();
   }
 
   private void sendHandoff(BatchTask task) {

@@ -125,7 +125,7 @@ public final class TableLoader implements ModelLoader {
     }
     loadTable(
         reference,
-        null,
+        /* baseId= */ 0,
         "",
         /* isDetached= */ true,
         table -> completion.accept(table.map(model::withTable)));
@@ -141,7 +141,9 @@ public final class TableLoader implements ModelLoader {
     WeightTable latest = cache.findLatest();
     loadTable(
         reference,
-        latest != null && latest.getReference().size() == reference.size() ? latest : null,
+        latest != null && latest.getReference().size() == reference.size()
+            ? latest.getReference().id()
+            : 0,
         preferredId,
         /* isDetached= */ false,
         table -> {
@@ -153,33 +155,38 @@ public final class TableLoader implements ModelLoader {
         });
   }
 
+  /**
+   * Fails if the cache evicts the version {@code baseId} before the changes since it arrive. The
+   * fetch can take seconds, and must not retain that version and so every later one.
+   */
   private void loadTable(
       TableReference reference,
-      @Nullable WeightTable base,
+      long baseId,
       String preferredId,
       boolean isDetached,
       Consumer<Optional<WeightTable>> completion) {
     holder.readTable(
         reference.id(),
-        base == null ? 0 : base.getReference().id(),
+        baseId,
         preferredId,
-        result ->
-            environment.compute(
-                () ->
-                    result
-                        .flatMap(fetched -> decodeTable(fetched, base, isDetached))
-                        .filter(table -> table.getReference().equals(reference)),
-                completion));
+        result -> {
+          WeightTable base = cache.findTable(baseId);
+          environment.compute(
+              () ->
+                  result
+                      .flatMap(fetched -> decodeTable(fetched, base, isDetached))
+                      .filter(table -> table.getReference().equals(reference)),
+              completion);
+        });
   }
 
   private static Optional<WeightTable> decodeTable(
       TableFetch.Result fetched, @Nullable WeightTable base, boolean isDetached) {
     ByteBuffer bytes = fetched.bytes().asReadOnlyByteBuffer();
     try {
-      return Optional.of(
-          base == null || fetched.baseId() == 0
-              ? TableSnapshot.decodeTable(bytes, isDetached)
-              : base.applyEncodedChanges(bytes));
+      return fetched.baseId() == 0
+          ? Optional.of(TableSnapshot.decodeTable(bytes, isDetached))
+          : Optional.ofNullable(base).map(table -> table.applyEncodedChanges(bytes));
     } catch (IllegalArgumentException _) {
       // The caller repeats the load, as after any failure.
       return Optional.empty();
