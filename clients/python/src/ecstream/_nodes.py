@@ -25,6 +25,10 @@ _HEDGE_DELAY_SECONDS = 0.2
 _ATTEMPT_TIMEOUT_SECONDS = 5
 # gRPC cannot represent an infinite timeout.
 _MAX_ATTEMPT_TIMEOUT_SECONDS = 86_400
+# gRPC does not report the progress of an upload, so a request gets the time that it takes at
+# 1 Mbit/s. Its pings detect a silent node meanwhile.
+_MIN_UPLOAD_BYTES_PER_SECOND = 125_000
+_MAX_UPLOAD_HEDGE_DELAY_SECONDS = 5
 _CLUSTER_ID_HEADER = "ecstream-cluster-id"
 _CLUSTER_MISMATCH_CODE = grpc.StatusCode.FAILED_PRECONDITION
 _RETRYABLE_CODES = frozenset(
@@ -156,11 +160,13 @@ class Nodes:
         While a node does not answer, the call is repeated on the next one without cancelling the
         first, so a slow call still completes. With `waits_for_scoring`, an attempt has the timeout
         of the call, because a new one would also wait for the events committed since the first.
-        `timeout_seconds` replaces the configured timeout.
+        `timeout_seconds` replaces the configured timeout. The upload is allowed for in addition.
         """
         if timeout_seconds is None:
             timeout_seconds = self._timeout_seconds
-        attempt_timeout_seconds = (
+        upload_seconds = request.ByteSize() / _MIN_UPLOAD_BYTES_PER_SECOND
+        hedge_delay_seconds += min(upload_seconds, _MAX_UPLOAD_HEDGE_DELAY_SECONDS)
+        attempt_timeout_seconds = upload_seconds + (
             min(timeout_seconds, _MAX_ATTEMPT_TIMEOUT_SECONDS)
             if waits_for_scoring
             else _ATTEMPT_TIMEOUT_SECONDS
@@ -171,8 +177,8 @@ class Nodes:
         deadline = time.monotonic() + timeout_seconds
         next_index = self._first_index
         try:
-            while time.monotonic() < deadline:
-                if next_index not in attempts:
+            while (now := time.monotonic()) < deadline + (upload_seconds if attempts else 0):
+                if next_index not in attempts and now < deadline:
                     attempts[next_index] = self.start_attempt(
                         next_index, method, request, attempt_timeout_seconds
                     )

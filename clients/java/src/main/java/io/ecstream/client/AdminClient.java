@@ -335,7 +335,7 @@ public final class AdminClient implements AutoCloseable {
     if (request.hasTimeMillis()) {
       ClockCheck.verifySinkClocks(channels, caller);
     }
-    return caller.callWaitingMethod(AdminGrpc.getExportModelMethod(), request);
+    return caller.callBulkMethod(AdminGrpc.getExportModelMethod(), request);
   }
 
   /**
@@ -350,7 +350,7 @@ public final class AdminClient implements AutoCloseable {
    * Imports a model of any job epoch. This method sets {@code import_token} and {@code min_batch}.
    */
   public ImportModelResponse importModel(ImportModelRequest request) throws InterruptedException {
-    return caller.callMethod(
+    return caller.callBulkMethod(
         AdminGrpc.getImportModelMethod(),
         request.toBuilder()
             .setImportToken(UnaryCaller.createToken())

@@ -81,7 +81,7 @@ public final class BackupReader implements AutoCloseable {
     try {
       state =
           new UnaryCaller(channels, scoringTimeout, 0)
-              .callWaitingMethod(
+              .callBulkMethod(
                   AdminGrpc.getReadBackupStateMethod(),
                   BackupStateRequest.newBuilder().setToken(token).build());
     } catch (UnknownOutcomeException e) {
@@ -102,7 +102,7 @@ public final class BackupReader implements AutoCloseable {
     BackupTable part;
     do {
       part =
-          caller.callMethod(
+          caller.callBulkMethod(
               AdminGrpc.getReadBackupTableMethod(), request.setOffset(content.size()).build());
       content = content.concat(part.getContent());
     } while (content.size() < part.getTotalBytes());
@@ -121,7 +121,8 @@ public final class BackupReader implements AutoCloseable {
     PairCursor cursor = next.get();
     nextOffset = cursor.request.getFirstOffset();
     BackupResults results =
-        cursor.caller.callMethod(AdminGrpc.getReadBackupResultsMethod(), cursor.request.build());
+        cursor.caller.callBulkMethod(
+            AdminGrpc.getReadBackupResultsMethod(), cursor.request.build());
     cursor.request.setFirstOffset(results.getNextOffset());
     return Optional.of(results);
   }

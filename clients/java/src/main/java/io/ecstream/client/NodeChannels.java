@@ -158,6 +158,11 @@ final class NodeChannels implements AutoCloseable {
     execute(() -> call.request(Integer.MAX_VALUE));
   }
 
+  /** See {@link NodeConnections#getSendMonitor}. */
+  SendMonitor getSendMonitor(int nodeIndex) {
+    return nodes.get(nodeIndex).getSendMonitor();
+  }
+
   boolean isConnected(int nodeIndex) {
     return nodes.get(nodeIndex).isConnected(0);
   }

@@ -3,6 +3,7 @@ package io.ecstream.client;
 import io.grpc.ChannelCredentials;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -35,6 +36,7 @@ final class NodeConnections {
   private final IntFunction<EventLoop> selectSocketLoop;
   private final Map<Integer, ManagedChannel> channels = new ConcurrentHashMap<>();
   private final Map<Integer, ChannelCredentials> channelCredentials = new ConcurrentHashMap<>();
+  private volatile SendMonitor sendMonitor = new SendMonitor();
 
   /**
    * Only with {@code hasClusterId} are the last addresses of a host name dialed while DNS fails,
@@ -63,6 +65,11 @@ final class NodeConnections {
 
   Collection<ManagedChannel> listChannels() {
     return channels.values();
+  }
+
+  /** Returns the monitor of the first connection's latest socket. */
+  SendMonitor getSendMonitor() {
+    return sendMonitor;
   }
 
   boolean isConnected(int connectionIndex) {
@@ -103,12 +110,19 @@ final class NodeConnections {
     channels.clear();
   }
 
+  private Channel createMonitoredSocket() {
+    SendMonitor monitor = new SendMonitor();
+    sendMonitor = monitor;
+    return monitor.createChannel();
+  }
+
   private ManagedChannel createChannel(int connectionIndex) {
     ChannelCredentials current = credentials.getCurrent();
     channelCredentials.put(connectionIndex, current);
     return NodeNameResolver.createChannelBuilder(address, current, hasClusterId)
         .eventLoopGroup(selectSocketLoop.apply(connectionIndex))
-        .channelType(NioSocketChannel.class)
+        .channelFactory(
+            () -> connectionIndex == 0 ? createMonitoredSocket() : new NioSocketChannel())
         .executor(eventLoop)
         .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
         .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)

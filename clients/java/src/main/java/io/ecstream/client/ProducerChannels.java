@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One connection to each source, which some producers of one {@link ClientConfig} object share. It
@@ -31,6 +32,17 @@ final class ProducerChannels {
   /** The TCP connection on which a source's Produce calls have started. */
   static final class Connection {
     private int callCount;
+
+    /** Set once later calls use another connection. */
+    private @Nullable SendMonitor finalMonitor;
+
+    boolean isShared() {
+      return callCount > 1;
+    }
+
+    boolean isReplaced() {
+      return finalMonitor != null;
+    }
   }
 
   private final ClientConfig config;
@@ -119,12 +131,19 @@ final class ProducerChannels {
 
   /**
    * Makes later calls use a new connection, unless another producer has already replaced {@code
-   * connection}. That closes once its remaining calls have ended.
+   * connection}. That closes once its remaining calls have ended, which each does when it is idle.
    */
   void replaceConnection(int sourceIndex, Connection connection) {
     if (connectionsBySource.remove(sourceIndex, connection)) {
+      connection.finalMonitor = channels.getSendMonitor(sourceIndex);
       channels.replaceConnection(sourceIndex);
     }
+  }
+
+  SendMonitor getSendMonitor(int sourceIndex, Connection connection) {
+    return connection.finalMonitor == null
+        ? channels.getSendMonitor(sourceIndex)
+        : connection.finalMonitor;
   }
 
   private static ProducerChannels openChannels(ClientConfig config) {

@@ -85,6 +85,22 @@ final class SourceStreams implements RequestSender.Transport<PendingRequest> {
   }
 
   @Override
+  public boolean isConnectionReplaced(int sourceIndex) {
+    return getConnection(sourceIndex).isReplaced();
+  }
+
+  /** The buffer of a call that has its connection to itself is bounded by gRPC. */
+  @Override
+  public boolean isCongested(int sourceIndex) {
+    return getConnection(sourceIndex).isShared() && getSendMonitor(sourceIndex).isCongested();
+  }
+
+  @Override
+  public boolean isLinkSlow(int sourceIndex) {
+    return getSendMonitor(sourceIndex).isLinkSlow(System.nanoTime());
+  }
+
+  @Override
   public boolean tryReserveOpening() {
     return shared.getChannels().tryReserveOpening();
   }
@@ -115,6 +131,7 @@ final class SourceStreams implements RequestSender.Transport<PendingRequest> {
   void flushBundle() {
     if (bundle != null) {
       Objects.requireNonNull(calls.get(bundleSourceIndex)).call().sendMessage(bundle.build());
+      getSendMonitor(bundleSourceIndex).recordMessage(bundleBytes);
       bundle = null;
       bundleBytes = 0;
     }
@@ -123,6 +140,14 @@ final class SourceStreams implements RequestSender.Transport<PendingRequest> {
   void cancelCalls() {
     calls.values().forEach(open -> cancelCall(open, "the producer has stopped"));
     calls.clear();
+  }
+
+  private ProducerChannels.Connection getConnection(int sourceIndex) {
+    return Objects.requireNonNull(calls.get(sourceIndex)).connection();
+  }
+
+  private SendMonitor getSendMonitor(int sourceIndex) {
+    return shared.getSendMonitor(sourceIndex, getConnection(sourceIndex));
   }
 
   /** Returns whether it was the last call of its connection. */

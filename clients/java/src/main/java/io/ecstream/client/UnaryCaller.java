@@ -2,6 +2,7 @@ package io.ecstream.client;
 
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
+import com.google.protobuf.MessageLite;
 import io.grpc.CallOptions;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
@@ -26,6 +27,13 @@ final class UnaryCaller {
   private static final long DEFAULT_HEDGE_DELAY_MILLIS = 200;
   private static final long RETRY_DELAY_MILLIS = 20;
   private static final long ATTEMPT_TIMEOUT_MILLIS = 5_000;
+
+  /** As an attempt's timeout: it has none, and its progress extends the timeout of the call. */
+  private static final long FOLLOWS_PROGRESS = -1;
+
+  /** An upload shows progress only each time that the kernel has sent a part of its buffer. */
+  private static final long UPLOAD_HEDGE_DELAY_MILLIS = 2_000;
+
   private static final SecureRandom TOKEN_GENERATOR = new SecureRandom();
 
   private final NodeChannels channels;
@@ -84,17 +92,34 @@ final class UnaryCaller {
    */
   <Q, R> R callWaitingMethod(MethodDescriptor<Q, R> method, Q request) throws InterruptedException {
     channels.checkMayBlock();
-    return awaitResult(startHedgedCall(method, request, TimeUnit.MILLISECONDS.convert(timeout)));
+    return awaitResult(
+        startHedgedCall(method, request, TimeUnit.MILLISECONDS.convert(timeout), hedgeDelayMillis));
+  }
+
+  /**
+   * Calls a method whose request or response can be large, and which may wait for scoring. The
+   * timeout and the hedge delay count from an attempt's last byte of progress.
+   */
+  <Q extends MessageLite, R> R callBulkMethod(MethodDescriptor<Q, R> method, Q request)
+      throws InterruptedException {
+    channels.checkMayBlock();
+    boolean isUpload = request.getSerializedSize() >= SendMonitor.MIN_BULK_BYTES;
+    return awaitResult(
+        startHedgedCall(
+            method,
+            request,
+            FOLLOWS_PROGRESS,
+            isUpload ? UPLOAD_HEDGE_DELAY_MILLIS : hedgeDelayMillis));
   }
 
   /** Returns a future that fails only with a {@link ClientException}. */
   <Q, R> CompletableFuture<R> callMethodAsync(MethodDescriptor<Q, R> method, Q request) {
-    return startHedgedCall(method, request, ATTEMPT_TIMEOUT_MILLIS);
+    return startHedgedCall(method, request, ATTEMPT_TIMEOUT_MILLIS, hedgeDelayMillis);
   }
 
   private <Q, R> CompletableFuture<R> startHedgedCall(
-      MethodDescriptor<Q, R> method, Q request, long attemptTimeoutMillis) {
-    HedgedCall<Q, R> call = new HedgedCall<>(method, request, attemptTimeoutMillis);
+      MethodDescriptor<Q, R> method, Q request, long attemptTimeoutMillis, long delayMillis) {
+    HedgedCall<Q, R> call = new HedgedCall<>(method, request, attemptTimeoutMillis, delayMillis);
     channels.executeCall(call::startCall, call.result);
     return call.result;
   }
@@ -103,14 +128,18 @@ final class UnaryCaller {
     private final MethodDescriptor<Q, R> method;
     private final Q request;
     private final long attemptTimeoutMillis;
+    private final long delayMillis;
     private final CompletableFuture<R> result = new CompletableFuture<>();
     private final Map<Integer, ListenableFuture<R>> attemptsByNode = new HashMap<>();
+    private final Map<Integer, TransferProgress> transfersByNode = new HashMap<>();
     private final Map<Integer, String> failuresByNode = new HashMap<>();
     private final long startNanos = System.nanoTime();
     private int nextNodeIndex;
     private long nextAttemptMillis;
 
-    HedgedCall(MethodDescriptor<Q, R> method, Q request, long attemptTimeoutMillis) {
+    HedgedCall(
+        MethodDescriptor<Q, R> method, Q request, long attemptTimeoutMillis, long delayMillis) {
+      this.delayMillis = delayMillis;
       this.attemptTimeoutMillis = attemptTimeoutMillis;
       this.method = method;
       this.request = request;
@@ -122,14 +151,23 @@ final class UnaryCaller {
     }
 
     private void pollAttempts() {
-      if (Duration.ofNanos(System.nanoTime() - startNanos).compareTo(timeout) > 0) {
+      for (TransferProgress transfer : transfersByNode.values()) {
+        if (transfer.pollProgress()) {
+          nextAttemptMillis = channels.getClockMillis() + delayMillis;
+        }
+      }
+      // No attempt starts after the timeout, or repeated uploads could extend it without end.
+      boolean isOverdue = Duration.ofNanos(System.nanoTime() - startNanos).compareTo(timeout) > 0;
+      if (isOverdue
+          && transfersByNode.values().stream()
+              .noneMatch(transfer -> transfer.hasProgressWithin(timeout))) {
         result.completeExceptionally(createTimeoutException());
       }
       if (result.isDone()) {
         cancelAttempts();
         return;
       }
-      if (channels.getClockMillis() >= nextAttemptMillis) {
+      if (!isOverdue && channels.getClockMillis() >= nextAttemptMillis) {
         List<Integer> nodeIndexes = channels.listNodeIndexes();
         int nodeIndex =
             nodeIndexes.stream()
@@ -145,9 +183,17 @@ final class UnaryCaller {
     }
 
     private void startAttempt(int nodeIndex) {
-      nextAttemptMillis = channels.getClockMillis() + hedgeDelayMillis;
-      CallOptions options =
-          CallOptions.DEFAULT.withDeadlineAfter(attemptTimeoutMillis, TimeUnit.MILLISECONDS);
+      nextAttemptMillis = channels.getClockMillis() + delayMillis;
+      CallOptions options;
+      if (attemptTimeoutMillis == FOLLOWS_PROGRESS) {
+        TransferProgress transfer =
+            new TransferProgress(() -> channels.getSendMonitor(nodeIndex).getBulkWriteCount());
+        transfersByNode.put(nodeIndex, transfer);
+        options = transfer.createCallOptions();
+      } else {
+        options =
+            CallOptions.DEFAULT.withDeadlineAfter(attemptTimeoutMillis, TimeUnit.MILLISECONDS);
+      }
       ListenableFuture<R> attempt =
           ClientCalls.futureUnaryCall(channels.createCall(nodeIndex, method, options), request);
       attemptsByNode.put(nodeIndex, attempt);
@@ -156,6 +202,7 @@ final class UnaryCaller {
 
     private void finishAttempt(int nodeIndex, ListenableFuture<R> attempt) {
       attemptsByNode.remove(nodeIndex);
+      transfersByNode.remove(nodeIndex);
       if (result.isDone()) {
         return;
       }

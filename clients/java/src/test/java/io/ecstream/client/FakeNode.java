@@ -34,6 +34,7 @@ abstract class FakeNode implements AutoCloseable {
   volatile String clusterId = "original";
 
   final AtomicInteger openConnectionCount = new AtomicInteger();
+  final AtomicInteger acceptedConnectionCount = new AtomicInteger();
 
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
   private @Nullable Server server;
@@ -54,6 +55,7 @@ abstract class FakeNode implements AutoCloseable {
           @Override
           public Attributes transportReady(Attributes attributes) {
             openConnectionCount.incrementAndGet();
+            acceptedConnectionCount.incrementAndGet();
             return attributes;
           }
 

@@ -23,6 +23,7 @@ import io.ecstream.protocol.v1.SubscribeResponse;
 import io.ecstream.protocol.v1.Subscription;
 import io.grpc.BindableService;
 import io.grpc.Context;
+import io.grpc.Deadline;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -222,7 +223,9 @@ final class FakeSink extends FakeNode {
     @Override
     public void exportModel(
         ExportModelRequest request, StreamObserver<ExportModelResponse> response) {
-      long remainingSeconds = Context.current().getDeadline().timeRemaining(TimeUnit.SECONDS);
+      Deadline deadline = Context.current().getDeadline();
+      long remainingSeconds =
+          deadline == null ? Long.MAX_VALUE : deadline.timeRemaining(TimeUnit.SECONDS);
       sendResponse(
           response, ExportModelResponse.newBuilder().setModelVersion(remainingSeconds).build());
     }

@@ -89,6 +89,25 @@ class SharedConnectionsTest {
   }
 
   @Test
+  void theCallsOfIdleProducersLeaveAReplacedConnection() throws Exception {
+    openProducers(5, 1);
+    sendFromEachProducer();
+    int earlierCount = first.acceptedConnectionCount.get();
+
+    first.isUnresponsive = true;
+    second.isUnresponsive = true;
+    CompletableFuture<Long> future = producers.get(0).send(Event.createUnlabelled("s", 1, 1));
+    await()
+        .atMost(Duration.ofSeconds(25))
+        .until(() -> first.acceptedConnectionCount.get() > earlierCount);
+    first.isUnresponsive = false;
+    second.isUnresponsive = false;
+
+    assertThat(future.get()).isEqualTo(2);
+    await().atMost(Duration.ofSeconds(25)).until(() -> first.openConnectionCount.get() == 1);
+  }
+
+  @Test
   void everyProducerOfAConnectionFollowsAChangeOfTheSources() throws Exception {
     try (FakeSource added = new FakeSource(this::getOrder)) {
       added.start();

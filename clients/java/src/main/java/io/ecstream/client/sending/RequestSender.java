@@ -76,6 +76,21 @@ public final class RequestSender<R extends RequestSender.Request> {
       return true;
     }
 
+    /** Returns whether later calls use another connection than this open one. */
+    default boolean isConnectionReplaced(int sourceIndex) {
+      return false;
+    }
+
+    /** Returns whether the connection of this open call has a backlog of other calls' messages. */
+    default boolean isCongested(int sourceIndex) {
+      return false;
+    }
+
+    /** Returns whether the connection of this open call is still delivering an old backlog. */
+    default boolean isLinkSlow(int sourceIndex) {
+      return false;
+    }
+
     /** Returns false, and sends nothing, if the call's buffer is full. */
     boolean trySend(int sourceIndex, R request);
   }
@@ -251,10 +266,10 @@ public final class RequestSender<R extends RequestSender.Request> {
       policy.recordStall(call.sourceIndex, call.getStallNanos(nowNanos), nowNanos);
       if (call.tryOpen(transport, !hasUsableCall, nowNanos)) {
         transport.openCall(call.sourceIndex);
-      } else if (call.tryRelease(nowNanos)) {
+      } else if (call.tryRelease(transport, nowNanos)) {
         transport.releaseCall(call.sourceIndex);
         calls.rankCalls();
-      } else if (call.checkTimeout(nowNanos)) {
+      } else if (call.checkTimeout(transport, nowNanos)) {
         transport.abortCall(call.sourceIndex);
         handleClose(call.sourceIndex, "no response", nowNanos);
       }
@@ -310,6 +325,10 @@ public final class RequestSender<R extends RequestSender.Request> {
     if (candidates.isEmpty()) {
       candidates = calls.listUsable(call -> !call.equals(activeCall), nowNanos);
     }
+    if (transport.isLinkSlow(activeIndex)) {
+      // A second copy on another slow link would only delay the first.
+      candidates.removeIf(index -> transport.isLinkSlow(index) && transport.isCongested(index));
+    }
     if (candidates.isEmpty()) {
       return;
     }
@@ -356,11 +375,22 @@ public final class RequestSender<R extends RequestSender.Request> {
     }
   }
 
+  /**
+   * A call on a replaced connection must become idle, so that it can move. HTTP/2 interleaves the
+   * messages of a congested one, so large ones would all arrive late.
+   */
+  private boolean mustAwaitAnswers() {
+    int index = activeCall.sourceIndex;
+    return !activeCall.isIdle()
+        && (transport.isConnectionReplaced(index) || transport.isCongested(index));
+  }
+
   private void sendRequests(long nowNanos) {
     while (activeCall.getAttemptCount() < attemptLimit) {
       R request = requests.get(Math.max(committedSequence, activeCall.getNextSequence()));
       if (request == null
           || !activeCall.canSend(request.getByteCount())
+          || mustAwaitAnswers()
           || !transport.trySend(activeCall.sourceIndex, request)) {
         return;
       }

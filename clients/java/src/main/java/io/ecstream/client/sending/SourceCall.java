@@ -126,23 +126,38 @@ final class SourceCall {
     return true;
   }
 
-  /** Returns whether the call is no longer needed, and if so records its end. */
-  boolean tryRelease(long nowNanos) {
-    if (!isOpen || nowNanos - neededNanos < RELEASE_DELAY_NANOS) {
+  /**
+   * Returns whether the call is no longer needed, or only keeps a replaced connection open, and if
+   * so records its end.
+   */
+  boolean tryRelease(RequestSender.Transport<?> transport, long nowNanos) {
+    if (!isOpen) {
+      return false;
+    }
+    boolean isObsolete = hasHeartbeat && isIdle() && transport.isConnectionReplaced(sourceIndex);
+    if (!isObsolete && nowNanos - neededNanos < RELEASE_DELAY_NANOS) {
       return false;
     }
     resetCall();
     return true;
   }
 
-  /** Returns whether the call must be replaced, because it has no heartbeats or no answers. */
-  boolean checkTimeout(long nowNanos) {
-    if (!isIdle() && nowNanos - progressNanos >= answerTimeoutNanos) {
+  /**
+   * Returns whether the call must be replaced, because it has no heartbeats or no answers, and a
+   * slow link does not explain that.
+   */
+  boolean checkTimeout(RequestSender.Transport<?> transport, long nowNanos) {
+    boolean lacksAnswer = !isIdle() && nowNanos - progressNanos >= answerTimeoutNanos;
+    boolean lacksHeartbeat =
+        isOpen && isHeartbeatExpected() && nowNanos - activityNanos >= CONNECTION_TIMEOUT_NANOS;
+    if (!(lacksAnswer || lacksHeartbeat) || transport.isLinkSlow(sourceIndex)) {
+      return false;
+    }
+    if (lacksAnswer) {
       // Otherwise a message whose transfer takes longer than the timeout would never arrive.
       answerTimeoutNanos = Math.min(MAX_ANSWER_TIMEOUT_NANOS, 2 * answerTimeoutNanos);
-      return true;
     }
-    return isOpen && isHeartbeatExpected() && nowNanos - activityNanos >= CONNECTION_TIMEOUT_NANOS;
+    return true;
   }
 
   void recordClose(String reason, long nowNanos) {
