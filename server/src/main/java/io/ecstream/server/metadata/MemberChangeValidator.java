@@ -70,7 +70,11 @@ final class MemberChangeValidator {
     boolean replacesPair =
         isVersion6
             && newMembers.stream().anyMatch(member -> member.getRole() == Member.Role.ROLE_SINK)
-            && removedIds.stream().allMatch(id -> state.getSinkPairs().findPairOf(id) != null);
+            && removedIds.stream()
+                .allMatch(
+                    id ->
+                        state.getMembers().isRemoved(id)
+                            || state.getSinkPairs().findPairOf(id) != null);
     return ZoneRules.findMemberError(extended)
         .or(
             () ->

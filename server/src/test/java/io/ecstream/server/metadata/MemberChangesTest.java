@@ -320,11 +320,15 @@ class MemberChangesTest {
     openLabelledCluster(
         createMembers("source-a", "source-b", "sink-c", "sink-b", "sink-a", "sink-two-b"));
     assertRefused(createRequest(List.of(), "sink-c", "sink-b"), "only in the zones");
+    assertThat(applyCommand("sink-a", createRequest(List.of(), "sink-removed")))
+        .isEqualTo(Outcome.APPLIED);
     List<Member> added = labelMembers(createMembers("sink-third-b", "sink-third-c"));
 
     assertThat(applyCommand("sink-a", createRequest(added, "sink-c", "sink-b")))
         .isEqualTo(Outcome.APPLIED);
     assertThat(applyCommand("sink-a", createRequest(added))).isEqualTo(Outcome.APPLIED);
+    assertThat(applyCommand("sink-a", createRequest(added, "sink-removed")))
+        .isEqualTo(Outcome.APPLIED);
     assertThat(applyCommand("sink-a", createRequest(added, "sink-c", "sink-b")))
         .isEqualTo(Outcome.APPLIED);
   }
