@@ -6,3 +6,4 @@
 - **Fix:** Such a position is valid if the cluster has skipped every offset from the subscription's position to it, which a subscriber verifies.
 - **Test:** `ExportLostEventsTest.continueAfterUncommittedSkip` writes that position, and failed with the same message.
 - **Wrong guess:** that the test was at fault, or the starved machine. The load only widened the time between the two writes.
+- **Review:** the first fix also took a released position as proof. An independent model tester read that a restore could meet that case, so the export now checks again.

@@ -282,7 +282,10 @@ record PositionCheck(
     }
   }
 
-  /** Returns whether the cluster has given up all events from its position to {@code record}'s. */
+  /**
+   * Returns whether the cluster has given up all events from its position to {@code record}'s. If
+   * that position is released meanwhile, the exception starts another run, which checks again.
+   */
   private boolean areEventsSkipped(PositionRecord record) throws InterruptedException {
     long firstOffset =
         record.listShards().mapToLong(shard -> getShard(shard).getPosition()).min().orElseThrow();
@@ -298,9 +301,6 @@ record PositionCheck(
         }
       }
       return skippedEndOffset >= record.getNextOffset();
-    } catch (OffsetReleasedException _) {
-      // The writer of those shards has made the same check, and has committed since.
-      return true;
     }
   }
 }
