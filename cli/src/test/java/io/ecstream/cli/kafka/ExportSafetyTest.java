@@ -232,6 +232,34 @@ class ExportSafetyTest extends KafkaFixture {
   }
 
   @Test
+  void aRefusedReconciliationReplacesNoSubscription() throws Exception {
+    String otherName = outputTopic + "-other";
+    runSuccessfully("subscription", "create", cluster.getConfigOption(), "--at-end", otherName);
+    produceEvents(1, ByteString.EMPTY);
+    assertThat(exportRemainingResults()).hasSize(1);
+    // The cluster lacks the event of this result.
+    var exported = readRecords(listPartitions(outputTopic)).getFirst();
+    String lostResult = exported.value().replace("stream-0", "lost");
+    producer
+        .send(new ProducerRecord<>(outputTopic, null, "lost", lostResult, exported.headers()))
+        .get();
+
+    assertThat(
+            runForFailure(
+                listArguments("export", outputTopic, "--subscription=mistyped", "--reconcile")))
+        .contains("does not exist")
+        .doesNotContain("delete it");
+    assertThat(
+            runForFailure(
+                listArguments("export", outputTopic, "--subscription=" + otherName, "--reconcile")))
+        .contains("has written nothing")
+        .doesNotContain("delete it");
+
+    produceEvents(1, ByteString.EMPTY);
+    assertThat(exportRemainingResults()).hasSize(3);
+  }
+
+  @Test
   void refusesToReconcileAboveTheStartOfAnotherHistory() throws Exception {
     produceEvents(1, ByteString.EMPTY);
     runSuccessfully(listExportArguments("--reconcile"));

@@ -78,14 +78,16 @@ final class ExportRun implements AutoCloseable {
     migration.migratePosition(PositionCheck.create(services, acquireShards()), writer);
   }
 
-  void reconcileTopic(ExportOptions.Reconcile action) throws InterruptedException {
+  /** {@code writeListener} runs before the first write. */
+  void reconcileTopic(ExportOptions.Reconcile action, Runnable writeListener)
+      throws InterruptedException {
     PositionCheck check = PositionCheck.create(services, acquireShards());
     if (!services.binding().isReplaced(check.subscription())) {
       services.binding().bindSubscription(check.subscription());
     }
     check.reportGap(listener);
     try {
-      new Reconciler(services, check, action).reconcileTopic(writer);
+      new Reconciler(services, check, action).reconcileTopic(writer, writeListener);
     } catch (ClientException e) {
       throw check.translateFailure(e);
     }

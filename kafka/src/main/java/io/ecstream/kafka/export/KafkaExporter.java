@@ -80,9 +80,11 @@ public final class KafkaExporter implements AutoCloseable {
             binding.moveSubscription(subscription.getValidSubscription(client.listSubscriptions()));
         case ExportOptions.Export export ->
             runWithServices(binding, services -> shareExport(services, export.endOffset()));
-        case ExportOptions.Migrate _ -> runAsSoleWriter(binding, ExportRun::migratePosition);
+        case ExportOptions.Migrate _ ->
+            runWithServices(
+                binding, services -> runAsSoleWriter(services, ExportRun::migratePosition));
         case ExportOptions.Reconcile action ->
-            runAsSoleWriter(binding, run -> run.reconcileTopic(action));
+            runWithServices(binding, services -> reconcileTopic(services, action));
       }
     }
   }
@@ -138,18 +140,23 @@ public final class KafkaExporter implements AutoCloseable {
     }
   }
 
-  private void runAsSoleWriter(DestinationBinding binding, Task<ExportRun> task)
+  private static void reconcileTopic(ExportServices services, ExportOptions.Reconcile action)
       throws InterruptedException {
-    runWithServices(
-        binding,
-        services -> {
-          if (options.reconciles()) {
-            new SubscriptionReplacement(services).replaceOtherSubscriptions();
-          }
-          try (ExportRun run = new ExportRun(services, Assignment.ALL)) {
-            task.runTask(run);
-          }
-        });
+    SubscriptionReplacement replacement = new SubscriptionReplacement(services);
+    replacement.replaceOtherSubscriptions();
+    try {
+      runAsSoleWriter(services, run -> run.reconcileTopic(action, replacement::confirmReplacement));
+    } catch (IllegalArgumentException refusal) {
+      replacement.revertUnconfirmedReplacement();
+      throw refusal;
+    }
+  }
+
+  private static void runAsSoleWriter(ExportServices services, Task<ExportRun> task)
+      throws InterruptedException {
+    try (ExportRun run = new ExportRun(services, Assignment.ALL)) {
+      task.runTask(run);
+    }
   }
 
   /** The group includes the topic id, since fencing does not reach another Kafka cluster. */

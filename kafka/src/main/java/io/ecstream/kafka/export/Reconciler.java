@@ -93,7 +93,8 @@ final class Reconciler {
     this.endOffset = check.resultCount();
   }
 
-  void reconcileTopic(TransactionWriter writer) throws InterruptedException {
+  void reconcileTopic(TransactionWriter writer, Runnable writeListener)
+      throws InterruptedException {
     byte[] lastResult = hashClusterResults();
     matchedRecords.loadRecords(
         services.kafka(), services.admin(), firstOffset, this::applyPosition);
@@ -122,6 +123,7 @@ final class Reconciler {
     if (Arrays.stream(exportedCounts).sum() < eventHashes.length) {
       retentionCheck.checkTopic(services.admin(), this::forEachUnmatchedKey);
     }
+    writeListener.run();
     earlierReconciliations.storeReconciliation(writer, divergentOffset, historyToken);
     SubscriptionPart part = services.subscription().openShards(subscription, Assignment.ALL);
     try (Subscriber subscriber = Subscriber.open(cluster, part, firstOffset, "")) {

@@ -17,27 +17,58 @@ import org.apache.kafka.common.KafkaFuture;
  * run checks its {@link DestinationBinding} after it has initialized its transactional id, so it
  * either finds the mark or is fenced.
  */
-record SubscriptionReplacement(ExportServices services) {
+final class SubscriptionReplacement {
+  private final ExportServices services;
+  private final List<Subscription> replacedSubscriptions = new ArrayList<>();
+
+  /** Those that this run has marked, until it starts to write. */
+  private final List<Subscription> revertibleSubscriptions = new ArrayList<>();
+
+  SubscriptionReplacement(ExportServices services) {
+    this.services = services;
+  }
+
   /** Call it before the reconciliation initializes its transactional id, which can be shared. */
   void replaceOtherSubscriptions() throws InterruptedException {
     ListSubscriptionsResponse listing = services.subscription().client().listSubscriptions();
+    ExportSubscription own = services.subscription();
+    // The export creates its own subscription later, for every stream.
     StreamFilter filter =
-        services
-            .subscription()
-            .findSubscription(listing)
-            .orElse(Subscription.getDefaultInstance())
-            .getFilter();
+        services.options().hasOwnSubscription() && own.findSubscription(listing).isEmpty()
+            ? StreamFilter.getDefaultInstance()
+            : own.getValidSubscription(listing).getFilter();
     for (Subscription other : listing.getSubscriptionsList()) {
-      if (!other.getName().equals(services.options().subscription())
-          && haveCommonStream(filter, other.getFilter())
-          && services.binding().markAsReplaced(other)) {
-        fenceWriters(other.getName());
-        services
-            .listener()
-            .onWarning(
-                "subscription '%s' no longer writes this topic; delete it, since it retains results"
-                    .formatted(other.getName()));
+      if (other.getName().equals(services.options().subscription())
+          || !haveCommonStream(filter, other.getFilter())) {
+        continue;
       }
+      boolean wasReplaced = services.binding().isReplaced(other);
+      if (services.binding().markAsReplaced(other)) {
+        replacedSubscriptions.add(other);
+        if (!wasReplaced) {
+          revertibleSubscriptions.add(other);
+        }
+        fenceWriters(other.getName());
+      }
+    }
+  }
+
+  /** Call it before the first write of the reconciliation. */
+  void confirmReplacement() {
+    revertibleSubscriptions.clear();
+    for (Subscription other : replacedSubscriptions) {
+      services
+          .listener()
+          .onWarning(
+              "subscription '%s' no longer writes this topic; delete it, since it retains results"
+                  .formatted(other.getName()));
+    }
+  }
+
+  /** Lets the other exports start again, if the reconciliation has written nothing. */
+  void revertUnconfirmedReplacement() throws InterruptedException {
+    for (Subscription other : revertibleSubscriptions) {
+      services.binding().clearReplacement(other);
     }
   }
 
