@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Function;
+import java.util.function.ToDoubleBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads an input CSV as validated events. Background threads parse ahead of the caller. */
@@ -166,6 +167,11 @@ public final class EventCsvReader implements Closeable {
   public void setIdentityParser(Function<CsvRow, RowIdentity> function) {
     Preconditions.checkState(blocks == null, "readEvents was called");
     identityParser = function;
+  }
+
+  /** Returns a function that reads a row's label under any layout; NaN if it has no valid one. */
+  public ToDoubleBiFunction<CsvRow, EventLayout> getLabelParser() {
+    return parser::findLabel;
   }
 
   /** Returns the identities of the rows at {@link #getLines}, and maybe of others, in order. */

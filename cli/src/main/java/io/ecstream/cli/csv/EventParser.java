@@ -268,13 +268,25 @@ final class EventParser {
 
     private double parseLabel(CsvRow row) {
       double label = options.readLabel(row, layout);
-      if (!hasBinaryLabels || (label != 0 && label != -1)) {
-        return label;
-      }
-      if (label == -1 && minusOneLine == 0) {
+      if (hasBinaryLabels && label == -1 && minusOneLine == 0) {
         minusOneLine = row.getLine();
       }
-      return 0;
+      return normalizeLabel(label);
     }
+  }
+
+  /**
+   * Returns the label of {@code row} under {@code otherLayout}; NaN if it is missing or invalid.
+   */
+  double findLabel(CsvRow row, EventLayout otherLayout) {
+    try {
+      return normalizeLabel(options.readLabel(row, otherLayout));
+    } catch (CsvException _) {
+      return Double.NaN;
+    }
+  }
+
+  private double normalizeLabel(double label) {
+    return hasBinaryLabels && (label == 0 || label == -1) ? 0 : label;
   }
 }

@@ -11,6 +11,10 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record RowIdentity(long line, long[] columnHashes, List<KeyFields> otherKeys) {
-  /** {@code eventId} is null if the row has no valid id in these columns. */
-  public record KeyFields(String stream, @Nullable String eventId, boolean hasLabel) {}
+  /**
+   * {@code eventId} is null if the row has no valid id in these columns, and {@code label} is NaN
+   * if it has no valid label.
+   */
+  public record KeyFields(
+      String stream, @Nullable String eventId, boolean hasLabel, double label) {}
 }

@@ -9,6 +9,7 @@ import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.ToDoubleBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the {@link RowIdentity} of a row. No value is invalid. Thread-safe. */
@@ -28,8 +29,13 @@ public final class RowIdentityParser {
 
   private final int[] comparedColumns;
   private final List<EventLayout> otherLayouts;
+  private final ToDoubleBiFunction<CsvRow, EventLayout> labelParser;
 
-  public RowIdentityParser(int[] comparedColumns, List<EventLayout> otherLayouts) {
+  public RowIdentityParser(
+      int[] comparedColumns,
+      List<EventLayout> otherLayouts,
+      ToDoubleBiFunction<CsvRow, EventLayout> labelParser) {
+    this.labelParser = labelParser;
     this.comparedColumns = comparedColumns;
     this.otherLayouts = otherLayouts;
   }
@@ -44,19 +50,20 @@ public final class RowIdentityParser {
     return new RowIdentity(row.getLine(), hashes, keys);
   }
 
-  private static KeyFields parseKey(CsvRow row, EventLayout layout) {
+  private KeyFields parseKey(CsvRow row, EventLayout layout) {
     boolean hasLabel = hasLabel(row, layout);
+    double label = hasLabel ? labelParser.applyAsDouble(row, layout) : Double.NaN;
     try {
       String stream =
           layout.stream() < 0 ? FieldValues.DEFAULT_STREAM : row.getDecodedText(layout.stream());
       String eventId = findId(row, layout.eventId());
       if (stream.length() + (eventId == null ? 0 : eventId.length()) <= MAX_KEY_CHARS) {
-        return new KeyFields(stream, eventId, hasLabel);
+        return new KeyFields(stream, eventId, hasLabel, label);
       }
     } catch (CsvException _) {
       // The row was not sent with these columns.
     }
-    return new KeyFields("", null, hasLabel);
+    return new KeyFields("", null, hasLabel, label);
   }
 
   private static @Nullable String findId(CsvRow row, int column) {

@@ -74,14 +74,17 @@ final class ConflictFinder {
       int otherColumns = other.form().columnsHash();
       // The ids of two columns, or 007 and 7, can be those of unrelated events.
       boolean isUnrelated =
-          !hasSameFields
-              && (key.kind() == Kind.OTHER_SPELLING
-                  || (otherColumns != key.columnsHash() && row.hasKeyOfColumns(otherColumns)));
+          (!hasSameFields && key.kind() == Kind.OTHER_SPELLING)
+              || (otherColumns != key.columnsHash() && row.hasKeyOfColumns(otherColumns));
+      boolean mayBeOfOtherColumn =
+          key.kind() == Kind.OWN
+              && other.form().equals(KeyForm.UNKNOWN)
+              && row.variants().stream().anyMatch(each -> each.kind() == Kind.OTHER_ID_COLUMN);
+      Kind kind = mayBeOfOtherColumn ? Kind.OTHER_COLUMNS : key.kind();
       Status status =
           isUnrelated || other.producerId().equals(producerId) ? null : findStatus(entry);
       if (status != null) {
-        conflicts.add(
-            new Conflict(status, other.producerId(), entry.row(), hasSameFields, key.kind()));
+        conflicts.add(new Conflict(status, other.producerId(), entry.row(), hasSameFields, kind));
       }
     }
   }

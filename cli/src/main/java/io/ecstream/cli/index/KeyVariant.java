@@ -10,8 +10,10 @@ public record KeyVariant(Kind kind, EventKey key, long fieldsHash, int columnsHa
   /** How the key relates to the row's own. */
   public enum Kind {
     OWN,
-    /** It is from the stream and id columns of another job. */
+    /** It is from the stream column of another job, or from columns that are not recorded. */
     OTHER_COLUMNS,
+    /** It is from the id column of another job, so the row's own id can still be new. */
+    OTHER_ID_COLUMN,
     /** Its id is spelled differently, such as 007 for 7. */
     OTHER_SPELLING
   }

@@ -112,7 +112,7 @@ final class BoundaryCheck {
       return;
     }
     for (KeyVariant variant : row.variants()) {
-      if (variant.kind() == KeyVariant.Kind.OTHER_COLUMNS) {
+      if (variant.kind() != KeyVariant.Kind.OTHER_SPELLING) {
         addMatches(row, boundariesByKey, variant.key().high(), null);
       }
     }

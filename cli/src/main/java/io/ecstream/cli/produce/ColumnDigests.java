@@ -1,6 +1,8 @@
 package io.ecstream.cli.produce;
 
+import com.google.common.hash.Hashing;
 import io.ecstream.cli.csv.RowIdentity;
+import io.ecstream.config.fields.FieldNames;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,7 +14,19 @@ final class ColumnDigests {
   /** The last hash of a wider input is the sum of those of its further columns. */
   static final int MAX_HASH_COUNT = 127;
 
-  private record Column(String name, long hash) {}
+  private static final long NAME_MASK = (1 << 20) - 1;
+
+  private record Column(String name, long hash) {
+    long encodeHash() {
+      long nameHash =
+          Hashing.murmur3_128().hashUnencodedChars(FieldNames.normalizeName(name)).asLong();
+      return (hash & ~NAME_MASK) | (nameHash & NAME_MASK);
+    }
+
+    boolean hasNameOf(long storedHash) {
+      return ((encodeHash() ^ storedHash) & NAME_MASK) == 0;
+    }
+  }
 
   private final List<String> names;
   private final long[] hashes;
@@ -36,19 +50,36 @@ final class ColumnDigests {
     }
   }
 
+  /** Returns one hash per column, whose bits of {@link #NAME_MASK} depend only on its name. */
   List<Long> listHashes() {
-    return listColumns().stream().map(Column::hash).toList();
+    return listColumns().stream().map(Column::encodeHash).toList();
   }
 
   /**
    * Returns the names of the columns that contradict {@code storedHashes}. None does if columns
-   * were only reordered, renamed, and either added or removed.
+   * were only reordered, renamed, and either added or removed. A name that both inputs have is not
+   * renamed.
    */
   List<String> listChangedNames(List<Long> storedHashes) {
     List<Long> unmatchedHashes = new ArrayList<>(storedHashes);
-    List<String> unmatchedNames = new ArrayList<>();
+    List<Column> unmatchedColumns = new ArrayList<>();
     for (Column column : listColumns()) {
-      if (!unmatchedHashes.remove(Long.valueOf(column.hash()))) {
+      if (!unmatchedHashes.remove(Long.valueOf(column.encodeHash()))) {
+        unmatchedColumns.add(column);
+      }
+    }
+    List<String> changedNames =
+        unmatchedColumns.stream()
+            .filter(column -> unmatchedHashes.stream().anyMatch(column::hasNameOf))
+            .map(Column::name)
+            .toList();
+    if (!changedNames.isEmpty()) {
+      return changedNames;
+    }
+    unmatchedHashes.replaceAll(hash -> hash & ~NAME_MASK);
+    List<String> unmatchedNames = new ArrayList<>();
+    for (Column column : unmatchedColumns) {
+      if (!unmatchedHashes.remove(Long.valueOf(column.hash() & ~NAME_MASK))) {
         unmatchedNames.add(column.name());
       }
     }

@@ -132,7 +132,7 @@ public final class CsvSender {
         && state.committedSequence() == 0
         && !currentLayout.hasIdColumn()) {
       throw new IllegalArgumentException(
-          "%s is a new input without an id column, so --skip-committed cannot tell which of its rows other inputs have committed. Nothing was sent. Add an id column; or remove any rows that were sent, and omit --skip-committed to send every row"
+          "%s is a new input without an id column, so --skip-committed cannot tell which of its rows other inputs have committed. Nothing was sent. Remove any rows that were sent, and omit --skip-committed to send every row"
               .formatted(reader.getInputName()));
     }
     Function<KeyCheck, InputRun> createRun =

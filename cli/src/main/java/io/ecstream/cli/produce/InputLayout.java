@@ -187,7 +187,8 @@ final class InputLayout {
   void selectIdentities(EventCsvReader reader, int[] comparedColumns) {
     if (comparedColumns.length > 0 || !otherLayouts.isEmpty()) {
       List<EventLayout> layouts = otherLayouts.stream().map(InputLayout::findFieldColumns).toList();
-      reader.setIdentityParser(new RowIdentityParser(comparedColumns, layouts)::parseRow);
+      reader.setIdentityParser(
+          new RowIdentityParser(comparedColumns, layouts, reader.getLabelParser())::parseRow);
     }
   }
 

@@ -354,7 +354,7 @@ final class InputPosition {
 
   /** Returns whether {@code cursor} is known to have the streams and ids of the taken events. */
   boolean matchesIds(InputCursor cursor) {
-    return keyDigests.matchesIds(cursor);
+    return keyDigests.matchesIds(cursor, matchesAddedFeatures(cursor));
   }
 
   /** Returns whether the ids differ from those of {@code cursor} only as 007 does from 7. */
@@ -386,9 +386,12 @@ final class InputPosition {
 
   /** Returns whether the taken events are those of {@code cursor}, with 007 as the id 7. */
   boolean matchesValues(InputCursor cursor) {
+    return matchesAddedFeatures(cursor) && cursor.prefixHash().equals(digest.computeHash());
+  }
+
+  private boolean matchesAddedFeatures(InputCursor cursor) {
     ColumnState columns = cursor.columns();
     return layout.hasColumnsOf(cursor)
-        && cursor.prefixHash().equals(digest.computeHash())
         && (columns == null
             || columns.addedFeaturesHash().equals(addedDigest.computeHash(columns.sentEpoch())));
   }

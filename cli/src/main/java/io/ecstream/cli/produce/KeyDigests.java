@@ -2,8 +2,10 @@ package io.ecstream.cli.produce;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.cli.csv.RowIdentity;
+import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.protocol.EventView;
 import io.ecstream.protocol.v1.EventColumns;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -60,8 +62,14 @@ final class KeyDigests {
     }
     for (int index = 0; index < others.size(); index++) {
       if (others.get(index).hasIdColumn() && !others.get(index).hasSameKeyColumns(layout)) {
+        ByteBuffer labels = LittleEndian.allocateBytes(rows.size() * Double.BYTES);
+        for (RowIdentity row : rows) {
+          labels.putDouble(row.otherKeys().get(index).label());
+        }
+        EventColumns relabelled =
+            events.toBuilder().setLabels(ByteString.copyFrom(labels.flip())).build();
         Objects.requireNonNull(idDigests.get(others.get(index)))
-            .addEvents(layout.selectOtherKeys(events, rows, index, firstIndex));
+            .addEvents(layout.selectOtherKeys(relabelled, rows, index, firstIndex));
       }
     }
   }
@@ -75,14 +83,22 @@ final class KeyDigests {
     return layoutsLackingLabels.contains(layout);
   }
 
-  /** Returns whether {@code cursor} is known to have the streams and ids of the events. */
-  boolean matchesIds(InputCursor cursor) {
+  /**
+   * Returns whether {@code cursor} is known to have the streams and ids of the events. Those of an
+   * earlier job's columns may not be unique, so they count only if the values are equal too.
+   */
+  boolean matchesIds(InputCursor cursor, boolean hasSameAddedFeatures) {
     InputLayout sent = layout.findSentLayout(cursor);
     ByteString idsHash = cursor.idsHash();
     // A column that the input lacks may have been renamed.
     return idDigests.entrySet().stream()
         .filter(entry -> entry.getKey().hasIdColumn())
         .filter(entry -> !sent.hasIdColumn() || entry.getKey().hasSameIdColumn(sent))
+        .filter(
+            entry ->
+                entry.getKey().hasSameKeyColumns(layout.getCurrentLayout())
+                    || (hasSameAddedFeatures
+                        && entry.getValue().computeHash().equals(cursor.prefixHash())))
         .anyMatch(entry -> entry.getValue().computeIdsHash().equals(idsHash));
   }
 

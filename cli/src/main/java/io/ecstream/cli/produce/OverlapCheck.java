@@ -250,17 +250,20 @@ final class OverlapCheck implements KeyCheck {
   }
 
   private OverlapException createAmbiguityException(Row row, Conflict conflict) {
+    String reason =
+        switch (conflict.keyKind()) {
+          case OTHER_SPELLING ->
+              "it has the same values, but its event_id is spelled differently, such as 7 for 007. Save the ids as text, as they were sent";
+          case OTHER_ID_COLUMN ->
+              "it has the same key under the id column of an earlier job, but its current event_id is not committed. If that event was sent, remove the row";
+          case OWN, OTHER_COLUMNS ->
+              "it has the same key under the stream and id columns of an earlier job, but other values. If that event was sent, remove the row";
+        };
     return new OverlapException(
         inputName,
         row,
         "may be event number %d of producer '%s': %s. To send every row as a new event, pass --producer-id %s"
-            .formatted(
-                conflict.row() + 1,
-                conflict.producerId(),
-                conflict.keyKind() == KeyVariant.Kind.OTHER_SPELLING
-                    ? "it has the same values, but its event_id is spelled differently, such as 7 for 007. Save the ids as text, as they were sent"
-                    : "it has the same key under the stream and id columns of an earlier job, but other values. If that event was sent, remove the row",
-                producerId));
+            .formatted(conflict.row() + 1, conflict.producerId(), reason, producerId));
   }
 
   private void handleConflict(Row row, Conflict conflict) {

@@ -15,7 +15,7 @@ import java.util.List;
 final class RowKeys {
   /** One of the other layouts, and the hash of each event's fields with its streams and ids. */
   @SuppressWarnings("ArrayRecordComponent")
-  private record OtherColumns(int layoutIndex, int columnsHash, long[] fieldsHashes) {}
+  private record OtherColumns(Kind kind, int layoutIndex, int columnsHash, long[] fieldsHashes) {}
 
   private final EventView view;
   private final List<RowIdentity> identities;
@@ -38,7 +38,8 @@ final class RowKeys {
       if (other.hasIdColumn() && !other.hasSameKeyColumns(layout)) {
         long[] hashes =
             EventChecksums.hashEvents(layout.selectOtherKeys(events, identities, index, 0));
-        otherColumns.add(new OtherColumns(index, other.hashKeyColumns(), hashes));
+        Kind kind = other.hasSameIdColumn(layout) ? Kind.OTHER_COLUMNS : Kind.OTHER_ID_COLUMN;
+        otherColumns.add(new OtherColumns(kind, index, other.hashKeyColumns(), hashes));
       }
     }
   }
@@ -56,8 +57,7 @@ final class RowKeys {
       EventKey key = id == null ? ownKey : EventKey.hashFields(fields.stream(), id, label);
       if (!key.equals(ownKey)) {
         variants.add(
-            new KeyVariant(
-                Kind.OTHER_COLUMNS, key, other.fieldsHashes()[row], other.columnsHash()));
+            new KeyVariant(other.kind(), key, other.fieldsHashes()[row], other.columnsHash()));
       }
     }
     String ownId = view.formatId(row);

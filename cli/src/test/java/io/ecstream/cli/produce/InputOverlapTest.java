@@ -334,6 +334,32 @@ class InputOverlapTest {
     runForFailure("produce", config, writeFile("event_id,x,y\n770001,1,5\n770002,2,5\n"));
   }
 
+  @Test
+  @ExpectedFailure("a deleted producer id whose last run was killed counts as not indexed")
+  void countsAKilledInputAsIndexedAfterItsProducerIdIsDeleted() throws Exception {
+    long firstCount = cluster.countEvents();
+    try (JavaProcess produce =
+        JavaProcess.startCommand(
+            directory.resolve("log"), "produce", config, "--producer-id=interrupted", "-")) {
+      produce.process().outputWriter(UTF_8).append(HEADER + "interrupted,1,1,5\n").flush();
+      await().atMost(Duration.ofMinutes(2)).until(() -> cluster.countEvents() > firstCount);
+    }
+    runSuccessfully("producer", "delete", config, "interrupted");
+
+    assertThat(runSuccessfully("produce", config, writeRange("unrelated", 0, 1)).errors())
+        .doesNotContain("'interrupted'");
+  }
+
+  @Test
+  @ExpectedFailure("only the cursor records that no event of an input has a label")
+  void sendsTheLateLabelsOfADeletedInputOfAnotherMachine() throws IOException {
+    String producerId = produceAndFindId(writeRange("late", 0, 2), getOtherMachine());
+    runSuccessfully("producer", "delete", config, producerId);
+
+    runSuccessfully(
+        "produce", config, writeFile("stream,event_id,label,x,y\nlate,1,1,1,5\nlate,0,0,0,5\n"));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {13, 14})
   void comparesTheLastEventInAPageOfAnEarlierRelease(int version) throws Exception {

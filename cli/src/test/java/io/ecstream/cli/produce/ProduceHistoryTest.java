@@ -40,6 +40,7 @@ class ProduceHistoryTest {
   private final String config = cluster.getConfigOption();
   private final Random random = new Random(0);
   private final Set<String> committedRows = new HashSet<>();
+  private final Set<String> rowsWithEarlierIds = new HashSet<>();
   private final List<String> history = new ArrayList<>();
 
   /** Starts each name and id of this seed, since the seeds share the cluster. */
@@ -102,7 +103,10 @@ class ProduceHistoryTest {
       sendFile(file, rows, SKIP, "--index-directory=" + freshIndex);
     }
     if (!sendFile(file, rows)) {
-      assertThat(sendFile(file, rows, SKIP)).as("%s", history).isTrue();
+      // A match under only the earlier id column does not show that the current id is committed.
+      boolean isAmbiguous =
+          !idColumn.equals("event_id") && rows.stream().anyMatch(rowsWithEarlierIds::contains);
+      assertThat(sendFile(file, rows, SKIP) || isAmbiguous).as("%s", history).isTrue();
     }
   }
 
@@ -131,6 +135,9 @@ class ProduceHistoryTest {
     if (result.exitCode() == 0) {
       expectedCount += rows.stream().filter(row -> !committedRows.contains(row)).count();
       committedRows.addAll(rows);
+      if (idColumn.equals("event_id")) {
+        rowsWithEarlierIds.addAll(rows);
+      }
       runSuccessfully(arguments.toArray());
     }
     assertThat(cluster.countEvents()).as("%s", history).isEqualTo(expectedCount);

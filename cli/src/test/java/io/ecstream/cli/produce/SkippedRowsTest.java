@@ -7,6 +7,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.cli.JavaProcess;
 import io.ecstream.cli.SmallCluster;
+import io.ecstream.cli.index.EventKey;
+import io.ecstream.cli.index.IndexSession;
+import io.ecstream.client.ClientConfig;
+import io.ecstream.client.Event;
+import io.ecstream.client.EventColumnsBuilder;
+import io.ecstream.client.ProducerInspector;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.launcher.ClientConfigs;
+import io.ecstream.protocol.EventView;
+import io.ecstream.protocol.v1.EventColumns;
+import io.ecstream.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -230,6 +241,146 @@ class SkippedRowsTest {
     runSuccessfully("produce", config, freshIndex, SKIP, "--allow-unindexed-inputs", lateLabels);
     runSuccessfully("produce", config, lateLabels);
     assertThat(listIdsAndLabels()).hasSize(8);
+  }
+
+  @Test
+  void refusesANewIdThatMatchesOnlyUnderAnEarlierIdColumn() throws IOException {
+    updateJob("o", "");
+    runSuccessfully("produce", config, writeFile("event_id,o_scan,o 101,mon-1,5 102,mon-2,6"));
+    updateJob("o", "event_id: o_scan");
+
+    Path nextDay = writeFile("event_id,o_scan,o 102,tue-1,6 103,tue-2,7");
+    assertThat(runForFailure("produce", config, SKIP, nextDay))
+        .contains("line 2", "id column of an earlier job");
+    assertThat(listIdsAndLabels()).containsExactly("101:", "102:");
+  }
+
+  @Test
+  void sendsARowWhoseUnusedIdAndValuesEqualThoseOfACommittedEvent() throws IOException {
+    updateJob("p", "");
+    updateJob("p", "event_id: p_box");
+    runSuccessfully("produce", config, writeFile("event_id,p_box,p 111,113,5 112,114,5"));
+
+    runSuccessfully("produce", config, SKIP, writeFile("event_id,p_box,p 114,116,5 115,117,5"));
+    assertThat(listIdsAndLabels()).containsExactly("113:", "114:", "116:", "117:");
+  }
+
+  @Test
+  void skipsByCountUnderEarlierKeyColumnsOnlyIfTheValuesAreEqual() throws Exception {
+    updateJob("q", "");
+    String header = "event_id,q_box,q_day,q ";
+    Path input = writeFile(header + "121,Q1,mon,5 122,Q2,mon,6");
+    runSuccessfully("produce", config, input);
+
+    rewriteFile(input, header + "121,Q3,tue,5 122,Q4,tue,8 123,Q5,tue,9");
+    for (String columns : List.of("stream: q_day", "event_id: q_box")) {
+      updateJob("q", columns);
+      runForFailure("produce", config, SKIP, input);
+      assertThat(produceFromPipe(input)).isOne();
+    }
+    rewriteFile(input, header + "121,Q1,mon,5 122,Q2,mon,6 123,Q5,mon,9");
+    assertThat(produceFromPipe(input)).isZero();
+    assertThat(listIdsAndLabels()).containsExactly("121:", "122:", "Q5:");
+  }
+
+  @Test
+  void refusesAnIdWithOtherValuesIfTheIndexDoesNotRecordItsColumn() throws Exception {
+    updateJob("r", "");
+    sendWithoutKeyForm("r", "131", "132");
+    updateJob("r", "event_id: r_box");
+
+    Path nextDay = writeFile("event_id,r_box,r 133,132,8 134,135,9");
+    assertThat(runForFailure("produce", config, SKIP, nextDay)).contains("line 2", "other values");
+    assertThat(listIdsAndLabels()).containsExactly("131:", "132:");
+  }
+
+  @Test
+  void refusesAFileWithoutIdsWhoseUnusedColumnsHaveExchangedTheirValues() throws IOException {
+    updateJob("s", "");
+    runSuccessfully("produce", config, writeFile("from,to,s oslo,kiel,505 oslo,riga,6"));
+
+    assertThat(runForFailure("produce", config, writeFile("from,to,s kiel,oslo,505 riga,oslo,6")))
+        .contains("column 'from' or 'to'");
+    runSuccessfully("produce", config, writeFile("to,from,s kiel,oslo,505 riga,oslo,6"));
+    assertThat(listIdsAndLabels()).hasSize(2);
+  }
+
+  @Test
+  @ExpectedFailure("rows that were sent without ids have no keys in the index")
+  void repeatsNoRowThatWasSentBeforeTheJobNamedItsIdColumn() throws Exception {
+    updateJob("t", "");
+    Path input = writeFile("t_box,t T1,605 T2,6");
+    runSuccessfully("produce", config, input);
+    updateJob("t", "event_id: t_box");
+    runSuccessfully("produce", config, input);
+
+    produceFromPipe(writeFile("t_box,t T2,6 T3,7"));
+    assertThat(listIdsAndLabels()).doesNotContain("T2:");
+  }
+
+  @Test
+  @ExpectedFailure("an index of an earlier release does not record the spellings of its ids")
+  void refusesLostLeadingZerosIfTheIndexDoesNotRecordTheSpelling() throws Exception {
+    updateJob("u", "");
+    sendWithoutKeyForm("u", "000000141", "000000142");
+
+    runForFailure("produce", config, SKIP, writeFile("event_id,u 142,5 143,5"));
+  }
+
+  @Test
+  @ExpectedFailure("rows are also compared under the key columns of earlier jobs")
+  void sendsRestartingIdsAfterAJobUpdateMakesTheirKeysUnique() throws IOException {
+    updateJob("v", "");
+    runSuccessfully("produce", config, writeFile("event_id,v_day,v 151,mon,5 152,mon,6"));
+    updateJob("v", "stream: v_day");
+
+    runSuccessfully("produce", config, writeFile("event_id,v_day,v 151,tue,7 152,tue,8"));
+  }
+
+  @Test
+  @ExpectedFailure("the cursor of an input with ids does not cover its unused columns")
+  void refusesNewIdsInAFileThatStartsWithAllEventsOfAnEarlierIdColumn() throws IOException {
+    updateJob("w", "");
+    runSuccessfully("produce", config, writeFile("event_id,w_scan,w 161,mon-8,5"));
+    updateJob("w", "event_id: w_scan");
+
+    runForFailure("produce", config, writeFile("event_id,w_scan,w 161,tue-8,5 162,tue-9,6"));
+  }
+
+  /** Sends rows with the feature value 5, and indexes them as an earlier release did. */
+  private void sendWithoutKeyForm(String featureName, String firstId, String secondId)
+      throws Exception {
+    String producerId = "earlier-" + featureName;
+    runSuccessfully(
+        "produce",
+        config,
+        "--producer-id=" + producerId,
+        "--index-directory=" + directory.resolve("discarded"),
+        writeFile("event_id,%s %s,5 %s,5".formatted(featureName, firstId, secondId)));
+    EventColumnsBuilder builder = new EventColumnsBuilder();
+    builder.addEvent(Event.createUnlabelled("default", firstId, 5));
+    builder.addEvent(Event.createUnlabelled("default", secondId, 5));
+    EventColumns events = builder.takeColumns();
+    long[] hashes = EventChecksums.hashEvents(events);
+    ClusterConfig clusterConfig = cluster.getCluster().getConfig();
+    ClientConfig clientConfig = ClientConfigs.create(clusterConfig);
+    try (ProducerInspector inspector = new ProducerInspector(clientConfig);
+        IndexSession session =
+            new IndexSession(
+                SendOptions.createForOnlyInput().resolveIndexDirectory(clusterConfig.clusterId()),
+                new InputRegistry(clientConfig, inspector),
+                producerId,
+                _ -> {})) {
+      session.addCommittedRows(
+          IntStream.range(0, hashes.length)
+              .mapToObj(
+                  row ->
+                      new IndexSession.Row(
+                          row, 0, EventKey.hashEvent(new EventView(events), row), hashes[row]))
+              .toList());
+      session.confirmCommittedRows(
+          InputCursor.parseCursor(inspector.fetchState(producerId)).progress());
+    }
   }
 
   /** Returns the exit code of a run with --skip-committed. */
