@@ -121,6 +121,24 @@ class ImportReplacementTest extends ImportLossFixture {
     assertThat(listEventIds(exportRemainingResults())).containsExactly(2L, 3L, 4L);
   }
 
+  @Test
+  void continuesIfKafkaHasDeletedItsLastRecordButNotThatRecordsMarker() throws Exception {
+    try (var transactional = createTransactionalProducer()) {
+      transactional.beginTransaction();
+      transactional.send(createRecord(0, 0)).get();
+      transactional.commitTransaction();
+    }
+    // This waits for the marker.
+    assertThat(readRecords(listPartitions(inputTopic))).hasSize(1);
+    runSuccessfully(listImportArguments("--until-end"));
+    deleteRecords(inputTopic, 0, 1);
+    sendEvent(0, 1);
+
+    runSuccessfully(listImportArguments("--until-end"));
+
+    assertThat(listEventIds(exportRemainingResults())).containsExactly(0L, 1L);
+  }
+
   /** Event 2 has an offset that the first producer id has passed. */
   @Test
   void readsARestoredTopicUnderANewProducerId() throws Exception {

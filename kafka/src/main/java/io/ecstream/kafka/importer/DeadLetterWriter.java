@@ -38,6 +38,9 @@ final class DeadLetterWriter implements AutoCloseable {
   private final long formatHash;
   private final Map<TopicPartition, CopiedRange> ranges = new HashMap<>();
 
+  /** Of the first invalid record that this writer has got. */
+  private final Map<TopicPartition, Long> firstOffsets = new HashMap<>();
+
   /** Created at the first letter, so that a takeover without one does not wait for them. */
   private @Nullable Producer<byte[], byte[]> producer;
 
@@ -77,12 +80,13 @@ final class DeadLetterWriter implements AutoCloseable {
       for (Letter letter : letters) {
         TopicPartition partition = getPartition(letter.record());
         CopiedRange range = ranges.getOrDefault(partition, CopiedRange.EMPTY);
+        long firstOffset = firstOffsets.merge(partition, letter.record().offset(), Math::min);
         if (!range.containsRecord(letter.record())) {
           if (offsets.isEmpty()) {
             producer.beginTransaction();
           }
           sends.add(TransactionalProducer.sendRecord(producer, deadLetters.createRecord(letter)));
-          range = range.extendTo(letter.record());
+          range = range.extendTo(firstOffset, letter.record());
           ranges.put(partition, range);
           offsets.put(partition, range.encodeOffset(formatHash));
         }

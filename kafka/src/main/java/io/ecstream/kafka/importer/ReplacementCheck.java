@@ -86,7 +86,8 @@ final class ReplacementCheck {
       // If the record at nextOffset is missing too, the check of the gaps reports that loss.
       isRemoved =
           found.isEmpty()
-              && !inspector.isDeleted(partition, nextOffset - 1)
+              && !(inspector.isDeleted(partition, lastRecord.offset())
+                  && inspector.lacksCommittedRecordBelow(partition, nextOffset))
               && inspector.fetchFingerprint(partition, nextOffset).isPresent();
     }
     verifiedConnectionCounts.put(partition, count);

@@ -123,6 +123,18 @@ public final class GapInspector implements AutoCloseable {
     return topic.fetchFirstOffset(partition) > offset;
   }
 
+  /**
+   * Returns whether the log has only markers and aborted records below {@code endOffset}. Throws
+   * like {@link #findCompactedGaps}.
+   */
+  public boolean lacksCommittedRecordBelow(int partition, long endOffset)
+      throws InterruptedException {
+    long firstOffset = topic.fetchFirstOffset(partition);
+    return firstOffset >= endOffset
+        || findCompactedGaps(partition, List.of(Range.closedOpen(firstOffset, endOffset)))
+            .isEmpty();
+  }
+
   @Override
   public void close() {
     if (fetcher != null) {

@@ -11,7 +11,10 @@ import org.junit.jupiter.api.Test;
 
 class CopiedRangeTest {
   private final OffsetAndMetadata stored =
-      CopiedRange.EMPTY.extendTo(createRecord(5, 1)).extendTo(createRecord(9, 2)).encodeOffset(7);
+      CopiedRange.EMPTY
+          .extendTo(5, createRecord(5, 1))
+          .extendTo(5, createRecord(9, 2))
+          .encodeOffset(7);
 
   @Test
   void containsOnlyTheCopiedOffsets() {
@@ -28,7 +31,7 @@ class CopiedRangeTest {
     CopiedRange range = CopiedRange.decodeOffset(stored, 7);
 
     assertThat(range.containsRecord(createRecord(6, 3))).isFalse();
-    assertThat(range.extendTo(createRecord(6, 3)).containsRecord(createRecord(7, 3))).isFalse();
+    assertThat(range.extendTo(6, createRecord(6, 3)).containsRecord(createRecord(7, 3))).isFalse();
   }
 
   @Test

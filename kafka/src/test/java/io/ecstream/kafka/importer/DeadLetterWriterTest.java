@@ -1,12 +1,16 @@
 package io.ecstream.kafka.importer;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ecstream.kafka.DeadLetters;
 import io.ecstream.kafka.DeadLetters.Letter;
 import io.ecstream.kafka.TransactionalProducer;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
@@ -39,6 +43,48 @@ class DeadLetterWriterTest {
         Map<TopicPartition, OffsetAndMetadata> offsets, ConsumerGroupMetadata group) {
       throw new TimeoutException("queued");
     }
+  }
+
+  /**
+   * A run with other options has accepted offset 5, and a restore makes the import read it again.
+   */
+  @Test
+  void copiesARecordBetweenThoseOfTwoEarlierRuns() {
+    Map<TopicPartition, OffsetAndMetadata> groupOffsets = new HashMap<>();
+    assertThat(countCopies(groupOffsets, 1, 3)).isEqualTo(2);
+    assertThat(countCopies(groupOffsets, 9)).isEqualTo(1);
+
+    assertThat(countCopies(groupOffsets, 1, 3, 5)).isEqualTo(1);
+
+    assertThat(countCopies(groupOffsets, 1, 3, 5, 9)).isZero();
+  }
+
+  /** Runs a new writer on the invalid records at {@code offsets}. */
+  private static int countCopies(
+      Map<TopicPartition, OffsetAndMetadata> groupOffsets, long... offsets) {
+    var producer =
+        new MockProducer<>(true, null, new ByteArraySerializer(), new ByteArraySerializer());
+    var consumer =
+        new MockConsumer<byte[], byte[]>("none") {
+          @Override
+          public synchronized Map<TopicPartition, OffsetAndMetadata> committed(
+              Set<TopicPartition> partitions) {
+            return groupOffsets;
+          }
+        };
+    try (var writer =
+        new DeadLetterWriter(
+            _ -> producer, _ -> consumer, new DeadLetters("invalid", 1 << 20), "shard", 0)) {
+      writer.writeLetters(
+          LongStream.of(offsets)
+              .mapToObj(offset -> new ConsumerRecord<>("events", 0, offset, new byte[0], "invalid"))
+              .map(record -> new Letter(record, new byte[0], "problem"))
+              .toList());
+    }
+    producer
+        .consumerGroupOffsetsHistory()
+        .forEach(groups -> groups.values().forEach(groupOffsets::putAll));
+    return producer.history().size();
   }
 
   @Test
