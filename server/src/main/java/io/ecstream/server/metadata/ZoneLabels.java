@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  *
  * <ul>
  *   <li>A file with a zone for every member records them all, if it keeps the <i>grouping</i>: it
- *       only renames zones, or gives members their first one. After a restore, it always does.
+ *       only renames zones, or gives members their first one.
  *   <li>With another grouping of the members on their recorded hosts, the member must not start.
  *   <li>A member on another host takes its zone from its file, so that file must have the recorded
  *       names.
@@ -61,7 +61,7 @@ final class ZoneLabels {
   void applyZones(Membership.Builder builder) {
     boolean recordsAllZones = recordsAllZones();
     boolean takesOwnZone = takesOwnZone();
-    for (Member.Builder listed : builder.clearAwaitsZones().getMembersBuilderList()) {
+    for (Member.Builder listed : builder.getMembersBuilderList()) {
       if (recordsAllZones || (takesOwnZone && listed.getId().equals(startingMember.getId()))) {
         listed.setZone(getFileZone(listed.build()));
       }
@@ -73,11 +73,10 @@ final class ZoneLabels {
       return false;
     }
     // A first label describes a host, so it needs the host on which the member runs.
-    return membership.getAwaitsZones()
-        || (keepsGrouping(membership.getMembersList())
+    return keepsGrouping(membership.getMembersList())
             && streamMembers()
                 .filter(member -> member.getZone().isEmpty() && !member.equals(startingMember))
-                .allMatch(this::isOnRecordedHost));
+                .allMatch(this::isOnRecordedHost);
   }
 
   private boolean takesOwnZone() {

@@ -138,10 +138,6 @@ public final class NodeRestorer {
             .hasLaggingSubscription(savedState.getOrder().getNextOffset())) {
       restored.getDefinitionBuilder().setFormatVersion(ClusterVersion.V6);
     }
-    // The backup's zones describe the hosts of its time.
-    if (restored.getDefinition().getFormatVersion() >= ClusterVersion.V6) {
-      restored.getMembershipBuilder().setAwaitsZones(true);
-    }
     return MetadataState.fromSnapshot(restored.build());
   }
 

@@ -288,19 +288,6 @@ class MemberChangesTest {
   }
 
   @Test
-  void onlyTheFirstStartAfterARestoreRecordsAnotherGrouping() {
-    openLabelledCluster(MEMBERS);
-    driver.state.getMembers().updateMembership(builder -> builder.setAwaitsZones(true));
-    List<Member> corrected = new ArrayList<>(labelMembers(MEMBERS));
-    corrected.set(0, corrected.getFirst().toBuilder().setZone("zone-c").build());
-
-    assertThat(tryOpenSession("sink-b", corrected, ClusterVersion.V6)).isTrue();
-
-    assertThat(tryOpenSession("sink-a", labelMembers(MEMBERS), ClusterVersion.V6)).isFalse();
-    assertThat(getMembership().getMembersList()).isEqualTo(corrected);
-  }
-
-  @Test
   void refusesZonesThatPutAPairOfTheLogInOneZone() {
     List<Member> members =
         createMembers("source-b", "source-c", "sink-a", "sink-2a", "sink-b", "sink-c");
