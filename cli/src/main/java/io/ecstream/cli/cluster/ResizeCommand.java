@@ -101,6 +101,7 @@ final class ResizeCommand implements Callable<Integer> {
     PrintWriter errors = spec.commandLine().getErr();
     if (recordsZones) {
       ZoneRecorder.recordZones(LocalCluster.open(directory).getConfig());
+      errors.println("Recorded the zones. Copy cluster.yaml to every host.");
     }
     new ClusterResizer(directory)
         .resizeCluster(

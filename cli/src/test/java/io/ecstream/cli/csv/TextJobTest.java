@@ -7,6 +7,7 @@ import io.ecstream.config.JobDescriptions;
 import io.ecstream.config.JobFile;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.JobDescription;
+import io.ecstream.testing.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -160,6 +161,13 @@ class TextJobTest extends CsvReaderFixture {
     assertThat(readEvents(start + "north,UA,ORD,815,1\n")).hasSize(1);
     assertThatThrownBy(() -> readEvents(start + "north,UA,ORD,,\n"))
         .hasMessageContaining("line 1 looks like an event");
+  }
+
+  @Test
+  @ExpectedFailure("a row of text that lacks a value of the first row counts as a title")
+  void refusesAnIncompleteRowAboveTheHeader() {
+    assertThatThrownBy(() -> readEvents("A0,UA,,\nevent_id,x,y,note\nA1,AA,ORD,fragile\n"))
+        .hasMessageContaining("line 1");
   }
 
   @Test

@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import io.ecstream.cli.JavaProcess;
 import io.ecstream.client.Event;
 import io.ecstream.client.Producer;
+import io.ecstream.testing.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -229,6 +230,22 @@ class ExportSafetyTest extends KafkaFixture {
     assertThat(listEventIds(exportRemainingResults())).containsExactly(0L, 0L, 1L);
     assertThat(runForFailure(listArguments("export", outputTopic, option, count)))
         .contains("has replaced");
+  }
+
+  @Test
+  @ExpectedFailure("the mark of a replaced subscription is not in Kafka")
+  void refusesAReplacedSubscriptionThatIsCreatedAgain() throws Exception {
+    String newName = outputTopic + "-new";
+    produceEvents(1, ByteString.EMPTY);
+    var _ = exportRemainingResults();
+    runSuccessfully("subscription", "create", cluster.getConfigOption(), "--at-end", newName);
+    runSuccessfully(
+        listArguments("export", outputTopic, "--subscription=" + newName, "--reconcile"));
+    runSuccessfully("subscription", "delete", cluster.getConfigOption(), outputTopic);
+    runSuccessfully("subscription", "create", cluster.getConfigOption(), "--at-end", outputTopic);
+
+    assertThat(runForFailure(listExportArguments("--count=" + cluster.countEvents())))
+        .contains("--reconcile");
   }
 
   @Test

@@ -25,6 +25,7 @@ import io.ecstream.server.wire.ReportSinkProgress;
 import io.ecstream.server.wire.SessionState;
 import io.ecstream.server.wire.Witness;
 import io.ecstream.server.wire.WitnessList;
+import io.ecstream.testing.ExpectedFailure;
 import io.grpc.Status;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -285,6 +286,22 @@ class MemberChangesTest {
     moved.set(0, moved.getFirst().toBuilder().setZone("eu-zone-d").build());
     assertThat(tryOpenSession("source-a", moved, ClusterVersion.V6)).isTrue();
     assertThat(getMembership().getMembersList()).isEqualTo(moved);
+  }
+
+  @Test
+  @ExpectedFailure("another name of the same machine counts as a move")
+  void anOutdatedFileWithOtherHostNamesChangesNoZone() {
+    openLabelledCluster(MEMBERS);
+    List<Member> outdated = new ArrayList<>();
+    labelMembers(MEMBERS)
+        .forEach(
+            member ->
+                outdated.add(member.toBuilder().setAddress("ip-" + member.getAddress()).build()));
+    outdated.set(0, outdated.getFirst().toBuilder().setZone("zone-c").build());
+
+    tryOpenSession("source-a", outdated, ClusterVersion.V6);
+
+    assertThat(getMembership().getMembers(0).getZone()).isEqualTo("zone-a");
   }
 
   @Test
