@@ -74,9 +74,9 @@ final class ZoneLabels {
     }
     // A first label describes a host, so it needs the host on which the member runs.
     return keepsGrouping(membership.getMembersList())
-            && streamMembers()
-                .filter(member -> member.getZone().isEmpty() && !member.equals(startingMember))
-                .allMatch(this::isOnRecordedHost);
+        && streamMembers()
+            .filter(member -> member.getZone().isEmpty() && !member.equals(startingMember))
+            .allMatch(this::isOnRecordedHost);
   }
 
   private boolean takesOwnZone() {
