@@ -210,8 +210,11 @@ public final class ConsumeCommand implements Callable<Integer> {
         Long firstOffset = outputOptions.getFirstOffset();
         if (firstOffset != null) {
           directory.syncHiddenFile();
+          // Committed rows are dropped only if a token shows that a restore has replaced them.
+          boolean isUnverifiable = state.getHistory().isUnverifiableFrom(firstOffset);
           long lastCommit = client.commitFirstOffset(firstOffset, state);
-          directory.finishFileBelow(Math.min(firstOffset, lastCommit), lastCommit);
+          directory.finishFileBelow(
+              isUnverifiable ? lastCommit : Math.min(firstOffset, lastCommit), lastCommit);
         }
         try (Reader reader = client.openReader(state);
             StopSignal stopSignal = new StopSignal()) {

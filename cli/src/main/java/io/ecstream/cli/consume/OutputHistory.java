@@ -108,6 +108,17 @@ final class OutputHistory {
   }
 
   /**
+   * Returns whether a divergence at {@code sharedOffset}, a result of {@link #findSharedOffset},
+   * means only that no token verifies the first rows. They can be of an earlier segment than the
+   * first token, which an earlier release has stored, or which follows evicted ones.
+   */
+  boolean isUnverifiableFrom(long sharedOffset) {
+    return !segments.isEmpty()
+        && sharedOffset <= startOffset
+        && startOffset + 1 < segments.getFirst().firstEndOffset;
+  }
+
+  /**
    * Forgets the tokens of results that the cluster has discarded.
    *
    * @param sharedOffset a result of {@link #findSharedOffset}

@@ -119,6 +119,16 @@ final class SubscriptionClient {
       return;
     }
     long lastCommit = ResultFile.getCommittedOffset(subscription);
+    if (sharedOffset < lastCommit && state.getHistory().isUnverifiableFrom(sharedOffset)) {
+      throw new IllegalArgumentException(
+          "%1$s has no history token that verifies its rows from offset %2$d on, as after the cluster was restored from a backup. Keep the rows below offset %3$d, which subscription '%4$s' has committed and cannot deliver again; they are of the cluster's history unless another backup was restored before this one. Remove only the rows from offset %3$d on, %5$sand pass --first-offset %2$d to continue at offset %3$d without that verification"
+              .formatted(
+                  state.paths.getOutput(),
+                  sharedOffset,
+                  lastCommit,
+                  subscription.getName(),
+                  state.paths.isInDirectory() ? "" : "move this file away, "));
+    }
     throw new IllegalArgumentException(
         "%1$s and the cluster have the same history only below offset %2$d, as after the cluster was restored from a backup.%3$s Discard the rows from offset %4$d on from your files, %5$sand pass --first-offset %4$d"
             .formatted(

@@ -26,6 +26,8 @@ import io.grpc.ManagedChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Objects;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -93,10 +95,14 @@ class ConsumeRestoreTest {
     sendEvent("north");
     runSuccessfully(consume);
     String keptToken = readLastToken(client, 1);
-    copyData(backupDirectory);
+    Path backup = backupDirectory.resolve("cluster.backup");
+    Path clusterDirectory = Objects.requireNonNull(getDataDirectory().getParent());
+    runSuccessfully("cluster", "backup", clusterDirectory, backup);
     sendEvent("north");
     runSuccessfully(consume);
-    restoreData(backupDirectory);
+    small.getCluster().stop();
+    runSuccessfully("cluster", "restore", backup, backupDirectory.resolve("restored"));
+    restoreData(backupDirectory.resolve("restored/data"));
     sendEvent("south");
     sendEvent("south");
     await().atMost(TIMEOUT).until(() -> small.getPosition("north") == 3);
@@ -147,6 +153,56 @@ class ConsumeRestoreTest {
     runSuccessfully(ObjectArrays.concat(consume, "--first-offset=1"));
     runSuccessfully(consume);
     assertThat(Files.readAllLines(file)).hasSize(2).last().isEqualTo("2,2,0,d,1,,0.5");
+  }
+
+  @Test
+  void aRestartDoesNotRefuseAnOffsetThatAFiltersPositionHasPassed() throws Exception {
+    runSuccessfully("subscription", "create", small.getConfigOption(), "--stream=north", "north");
+    sendEvent("south");
+    small.getCluster().stop();
+    startCluster();
+    sendEvent("south");
+    sendEvent("south");
+    await().atMost(TIMEOUT).until(() -> small.getPosition("north") == 3);
+
+    ClientConfig client = ClientConfigs.create(small.getCluster().getConfig());
+    try (Subscriber subscriber = Subscriber.open(client, "north", 2)) {
+      sendEvent("north");
+      while (subscriber.getNextOffset() < 4) {
+        subscriber.poll(TIMEOUT);
+      }
+    }
+  }
+
+  @Test
+  @Timeout(600)
+  void rowsThatNoTokenVerifiesAreKept(@TempDir Path directory, @TempDir Path backupDirectory)
+      throws Exception {
+    Path output = Files.createDirectory(directory.resolve("output"));
+    String config = small.getConfigOption();
+    String outputOption = "--output-directory=" + output;
+    sendEvent("kept");
+    try (JavaProcess consume =
+        JavaProcess.startCommand(directory.resolve("log"), "consume", config, outputOption)) {
+      await().atMost(TIMEOUT).until(() -> small.getPosition("default") == 1);
+      copyData(backupDirectory);
+      sendEvent("discarded");
+      await().atMost(TIMEOUT).until(() -> small.getPosition("default") == 2);
+      consume.process().destroyForcibly().waitFor();
+    }
+    // An earlier release stores only the last token, and no OutputHistory at byte 2304.
+    Path stateFile = output.resolve(".ecstream-consume.state");
+    byte[] state = Files.readAllBytes(stateFile);
+    Arrays.fill(state, 2304, RowBuffer.RING_OFFSET, (byte) 0);
+    Files.write(stateFile, state);
+    restoreData(backupDirectory);
+    sendEvent("new");
+
+    assertThat(runForFailure("consume", config, outputOption, "--until-end", "--first-offset=1"))
+        .contains("Keep the rows below offset 1", "pass --first-offset 0")
+        .doesNotContain("Discard");
+    runSuccessfully("consume", config, outputOption, "--until-end", "--first-offset=0");
+    assertThat(readFinishedRows(output)).containsExactly("0,0,0,kept,1,,0.5", "1,1,0,new,1,,0.5");
   }
 
   /** The subscription {@code grpc} is at offset 0, and offset 1 follows the restore. */

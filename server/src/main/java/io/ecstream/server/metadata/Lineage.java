@@ -85,6 +85,22 @@ public final class Lineage {
     return startOffset < endOffset;
   }
 
+  /**
+   * Returns whether {@code cluster restore} has ended this history at or after {@code startOffset}
+   * and below {@code endOffset}. Any evicted segment may be a restore's.
+   */
+  boolean hasRestoreBetween(long startOffset, long endOffset) {
+    for (LineageSegment segment : segments.reversed()) {
+      if (segment.getFirstOffset() < startOffset) {
+        return false;
+      }
+      if (segment.getIsRestore() && segment.getFirstOffset() < endOffset) {
+        return true;
+      }
+    }
+    return segments.size() == MAX_SEGMENT_COUNT && startOffset < endOffset;
+  }
+
   void appendSegment(LineageSegment segment) {
     segments.add(segment);
     if (segments.size() > MAX_SEGMENT_COUNT && segments.removeFirst().equals(lastRestore)) {

@@ -199,6 +199,11 @@ public final class MetadataState {
     return lineage.mayDivergeBetween(startOffset, endOffset) && sessions.hasEndedSession();
   }
 
+  /** Like {@link #mayBeRestoredBetween}, but a controller's start does not count as a restore. */
+  public boolean hasRestoreBetween(long startOffset, long endOffset) {
+    return lineage.hasRestoreBetween(startOffset, endOffset);
+  }
+
   /** Like {@link #findResultToken}, for the micro-batches and changes below {@code endBatch}. */
   public OptionalLong findBatchToken(long endBatch) {
     return findToken(LineageSegment::getFirstBatch, endBatch, order.getNextBatch());

@@ -169,16 +169,19 @@ public final class SubscriberRequests {
         Math.max(isReading || offset <= position ? lastCommit : 0, token.getEndOffset());
     long firstReadOffset = Math.max(lastCommit, verifiedOffset);
     SkipHistory skips = replica.getState().getSkips().getHistory();
-    boolean mayBeReplaced =
-        replica.getState().mayBeRestoredBetween(verifiedOffset, offset)
-            || skips.divergesBetween(firstReadOffset, offset);
-    // The cluster advances a filter's position, also past the offsets of discarded results.
+    // The cluster advances a filter's position, also past the offsets of discarded results. It does
+    // so between any reader's calls too, so only a recorded restore refuses an offset below it.
     boolean isStoredOffset =
         offset > position
             || (token.getEndOffset() == 0
                 && !isReading
                 && offset > lastCommit
                 && offset < position);
+    boolean mayBeRestored =
+        offset > position
+            ? replica.getState().mayBeRestoredBetween(verifiedOffset, offset)
+            : replica.getState().hasRestoreBetween(verifiedOffset, offset);
+    boolean mayBeReplaced = mayBeRestored || skips.divergesBetween(firstReadOffset, offset);
     if (!isStoredOffset || !mayBeReplaced || skips.containsOffsets(firstReadOffset, offset)) {
       return Status.OK;
     }
