@@ -17,10 +17,10 @@ import io.ecstream.server.wire.SinkProgress;
 import io.ecstream.server.wire.Trainer;
 import io.micrometer.core.instrument.Counter;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -173,10 +173,13 @@ final class EarlyDispatcher {
     int usedCount = 0;
     for (Dispatch dispatch :
         delayNanos < MAX_COMMIT_DELAY_NANOS ? dispatches : List.<Dispatch>of()) {
-      Map<Long, Integer> indexesByBatch =
-          EarlyBindings.matchBatches(EarlyBindings.createBinding(dispatch.entries()), order);
-      indexesByBatch.keySet().forEach(batch -> trainersByBatch.put(batch, dispatch.trainer()));
-      usedCount += indexesByBatch.size();
+      Set<Long> batches =
+          EarlyBindings.findBoundBatches(
+              EarlyBindings.createBinding(dispatch.entries()),
+              order,
+              replica.getState().getClusterVersion());
+      batches.forEach(batch -> trainersByBatch.put(batch, dispatch.trainer()));
+      usedCount += batches.size();
     }
     int repeatedCount = order.listRunEntries(run.record().getId()).size() - usedCount;
     usedCounter.increment(usedCount);

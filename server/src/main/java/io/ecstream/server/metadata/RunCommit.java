@@ -5,6 +5,7 @@ import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.server.metadata.command.BacklogCharge;
 import io.ecstream.server.metadata.command.Outcome;
 import io.ecstream.server.metadata.order.BatchOrder;
+import io.ecstream.server.metadata.order.RunBoundaries;
 import io.ecstream.server.metadata.producers.ProducerTable;
 import io.ecstream.server.runtime.ClusterVersion;
 import io.ecstream.server.wire.CommitRecord;
@@ -59,25 +60,28 @@ final class RunCommit {
     List<Supplier<ProduceResponse>> responses = new ArrayList<>(command.getRangesCount());
     BitSet acceptedIndexes = new BitSet();
     int firstRow = 0;
-    for (ProducerRange range : command.getRangesList()) {
-      Optional<ProduceResponse> rejection = state.getProducers().findRejection(range, limits);
-      if (rejection.isEmpty()) {
-        if (command.getMaxBatchEvents() > 0
-            && eventCount + range.getEventCount() > command.getMaxBatchEvents()) {
-          appendBatch();
+    for (List<ProducerRange> ranges : splitRanges()) {
+      for (ProducerRange range : ranges) {
+        Optional<ProduceResponse> rejection = state.getProducers().findRejection(range, limits);
+        if (rejection.isEmpty()) {
+          if (command.getMaxBatchEvents() > 0
+              && eventCount + range.getEventCount() > command.getMaxBatchEvents()) {
+            appendBatch();
+          }
+          rejection =
+              findRefusalReason(range).map(text -> ProducerTable.createRefusal(range, text));
         }
-        rejection = findRefusalReason(range).map(text -> ProducerTable.createRefusal(range, text));
+        if (rejection.isPresent()) {
+          responses.add(rejection::get);
+        } else {
+          acceptRange(range, firstRow);
+          acceptedIndexes.set(responses.size());
+          responses.add(() -> ProducerTable.createAcceptance(range));
+        }
+        firstRow += range.getEventCount();
       }
-      if (rejection.isPresent()) {
-        responses.add(rejection::get);
-      } else {
-        acceptRange(range, firstRow);
-        acceptedIndexes.set(responses.size());
-        responses.add(() -> ProducerTable.createAcceptance(range));
-      }
-      firstRow += range.getEventCount();
+      appendBatch();
     }
-    appendBatch();
     // The sources name the pairs in turn, so only the other runs need balancing.
     if (isRecordCharged && !isPairNamed) {
       long acceptedCount = state.getOrder().getNextOffset() - firstOffset;
@@ -85,6 +89,18 @@ final class RunCommit {
     }
     // Of all the nodes that apply the commit, only its proposer reads the responses.
     return new Outcome.RangeResponses(Lists.transform(responses, Supplier::get), acceptedIndexes);
+  }
+
+  /**
+   * Returns the groups of ranges that no micro-batch spans. From version 7, each is one micro-batch
+   * of the early dispatch, so that a rejected range changes no other. Before that, only the
+   * accepted ranges count toward a boundary.
+   */
+  private List<List<ProducerRange>> splitRanges() {
+    return state.getClusterVersion() >= ClusterVersion.V7 && command.getMaxBatchEvents() > 0
+        ? RunBoundaries.splitRequests(
+            command.getRangesList(), ProducerRange::getEventCount, command.getMaxBatchEvents())
+        : List.of(command.getRangesList());
   }
 
   private Optional<String> findRefusalReason(ProducerRange range) {

@@ -12,8 +12,11 @@ public final class ClusterVersion {
   /** Release 0.5.0. */
   public static final int V6 = 6;
 
+  /** The release after 0.5.0. */
+  public static final int V7 = 7;
+
   /** The versions at which this build runs. A new cluster starts at the highest. */
-  public static final Range SUPPORTED = new Range(V5, V6);
+  public static final Range SUPPORTED = new Range(V5, V7);
 
   /** The versions from {@code min} to {@code max}, both inclusive. */
   public record Range(int min, int max) {

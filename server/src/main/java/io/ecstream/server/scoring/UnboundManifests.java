@@ -21,7 +21,7 @@ import java.util.NavigableMap;
 final class UnboundManifests {
   private static final int MESSAGE_OVERHEAD_BYTES = 1024;
 
-  /** Takes manifests that have the numbers of their micro-batches. */
+  /** Takes the manifests of consecutive micro-batches, with their numbers in the order. */
   interface Handler {
     /** {@code indexesByBatch} gives the index by which the processors know each micro-batch. */
     void handleManifests(String holderId, Manifests manifests, Map<Long, Integer> indexesByBatch);
@@ -79,9 +79,24 @@ final class UnboundManifests {
     byteCount -= arrivals.removeFirst().getByteCount();
   }
 
+  /**
+   * Binds each range of consecutive micro-batches as a dispatch of its own. Its versions then do
+   * not wait for a later gap, and its trained models do not span one.
+   */
   private void bindArrival(Arrival arrival, BatchOrder order) {
     NavigableMap<Long, Integer> indexesByBatch =
         EarlyBindings.matchBatches(arrival.manifests().getEarlyBinding(), order);
+    while (!indexesByBatch.isEmpty()) {
+      long endBatch = indexesByBatch.firstKey() + 1;
+      while (indexesByBatch.containsKey(endBatch)) {
+        endBatch++;
+      }
+      bindRange(arrival, indexesByBatch.headMap(endBatch, false));
+      indexesByBatch = indexesByBatch.tailMap(endBatch, true);
+    }
+  }
+
+  private void bindRange(Arrival arrival, NavigableMap<Long, Integer> indexesByBatch) {
     Map<Integer, Long> batchesByIndex = HashBiMap.create(indexesByBatch).inverse();
     Manifests.Builder bound = arrival.manifests().toBuilder().clearManifests();
     for (Manifest manifest : arrival.manifests().getManifestsList()) {

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class RunCommitTest {
   private static final RecordReference RECORD =
@@ -43,8 +44,11 @@ final class RunCommitTest {
     driver.openProducer("a", 0);
   }
 
-  @Test
-  void joinsTheAcceptedRequestsIntoMicroBatches() {
+  @ParameterizedTest
+  @ValueSource(ints = {ClusterVersion.V5, ClusterVersion.V6})
+  void joinsTheAcceptedRequestsIntoMicroBatches(int clusterVersion) {
+    driver.setClusterVersion(clusterVersion);
+
     // The third request repeats the second, and the last exceeds the limit by itself.
     commitRun(10, new int[][] {{0, 3}, {3, 4}, {3, 4}, {7, 3}, {10, 6}, {16, 11}});
 
@@ -60,7 +64,26 @@ final class RunCommitTest {
   }
 
   @Test
-  void aCommitOfAnEarlierFormatRemainsOneMicroBatch() {
+  void aRejectedRequestMovesNoBoundaryFromVersion7() {
+    driver.setClusterVersion(ClusterVersion.V7);
+
+    // The second request repeats the first, and the fifth repeats the fourth.
+    commitRun(10, new int[][] {{0, 3}, {0, 3}, {3, 4}, {7, 8}, {7, 8}, {15, 3}, {18, 2}, {20, 11}});
+
+    assertThat(listBatches())
+        .extracting(OrderedBatch::getFirstOffset, OrderedBatch::getAcceptedRowsList)
+        .containsExactly(
+            tuple(0L, List.of(createRows(0, 3), createRows(6, 4))),
+            tuple(7L, List.of(createRows(10, 8))),
+            tuple(15L, List.of(createRows(26, 5))),
+            tuple(20L, List.of(createRows(31, 11))));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, ClusterVersion.V7})
+  void aCommitOfAnEarlierFormatRemainsOneMicroBatch(int clusterVersion) {
+    driver.setClusterVersion(clusterVersion);
+
     commitRun(0, new int[][] {{0, 400}, {400, 400}, {0, 400}});
 
     assertThat(listBatches())

@@ -12,6 +12,7 @@ import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.RecordId;
 import io.ecstream.server.wire.RecordReference;
 import io.ecstream.server.wire.RowRange;
+import io.ecstream.server.wire.TrainingAssignment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -32,6 +33,10 @@ final class UnboundManifestsTest {
             assertThat(manifests.getManifestsList())
                 .map(Manifest::getBatch)
                 .containsExactlyElementsOf(indexesByBatch.keySet());
+            assertThat(
+                    manifests.getTraining().getEndBatch() - manifests.getTraining().getFirstBatch())
+                .as("the micro-batches of the training assignment")
+                .isEqualTo(indexesByBatch.size());
             bindings.add(indexesByBatch);
           });
 
@@ -44,13 +49,15 @@ final class UnboundManifestsTest {
         "10-20 30-40 | [{0=0, 1=2}]",
         "0-3-5-10 20-30 | [{1=1}]",
         "0-10 40-50 | []",
-        "10-20 20-29 30-40 | []",
-        "10-20 21-30 30-40 | []",
-        "10-20 20-24-26-30 30-40 | []",
-        "5-20 20-30 30-40 | []",
-        "10-20 20-30 30-41 | []"
+        "10-20 20-29 30-40 | [{0=0}, {2=2}]",
+        "10-20 21-30 30-40 | [{0=0}, {2=2}]",
+        "10-20 20-24-26-30 30-40 | [{0=0}, {2=2}]",
+        "5-20 20-30 30-40 | [{1=1, 2=2}]",
+        "10-20 20-30 30-41 | [{0=0, 1=1}]",
+        "10-20 20-24-26-32 32-40 | [{0=0}]",
+        "10-19 20-40 | []"
       })
-  void bindsADispatchOnlyIfEachCommittedMicroBatchOfItsRowsIsOneOfItsOwn(
+  void bindsEachRangeOfCommittedMicroBatchesThatEqualDispatchedOnes(
       String committedRows, String expectedBindings) {
     unbound.addManifests("source-0", createManifests(1), 0);
     unbound.bindManifests(new MetadataState().getOrder(), 0);
@@ -99,7 +106,8 @@ final class UnboundManifestsTest {
             .setEarlyBinding(
                 EarlyBinding.newBuilder()
                     .setRecordId(RecordId.newBuilder().setIndex(recordIndex))
-                    .addAllRowBounds(List.of(10, 20, 30, 40)));
+                    .addAllRowBounds(List.of(10, 20, 30, 40)))
+            .setTraining(TrainingAssignment.newBuilder().setEndBatch(3));
     for (int index = 0; index < 3; index++) {
       manifests.addManifestsBuilder().setBatch(index);
     }

@@ -1,16 +1,18 @@
 package io.ecstream.server.metadata.order;
 
+import io.ecstream.server.runtime.ClusterVersion;
 import io.ecstream.server.wire.EarlyBinding;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.RowRange;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * The rule by which a source and the sinks decide whether a dispatch that preceded its commit
- * stands for micro-batches of the order. If it does not, the first holder dispatches those again.
+ * The rule by which a source and the sinks decide for which micro-batches of the order a dispatch
+ * that preceded its commit stands. The first holder dispatches the others again.
  */
 public final class EarlyBindings {
   private EarlyBindings() {}
@@ -31,30 +33,49 @@ public final class EarlyBindings {
   }
 
   /**
-   * Returns, by the number of each retained micro-batch that has rows of the dispatch, its index in
-   * the dispatch. The numbers are consecutive. An index is absent if the commit has rejected all of
-   * its rows. The result is empty if any of those micro-batches differs from the dispatched ones.
+   * Returns, by the number of each retained micro-batch that equals one of the dispatch, its index
+   * in the dispatch. The numbers have a gap at each micro-batch that differs.
    */
   public static NavigableMap<Long, Integer> matchBatches(EarlyBinding binding, BatchOrder order) {
     List<Integer> bounds = binding.getRowBoundsList();
     NavigableMap<Long, Integer> indexesByBatch = new TreeMap<>();
-    for (OrderedBatch entry : order.listRunEntries(binding.getRecordId())) {
+    for (OrderedBatch entry : listOverlappingEntries(binding, order)) {
       List<RowRange> rows = listRows(entry);
-      int firstRow = rows.getFirst().getFirstRow();
-      int endRow = getEndRow(rows.getLast());
-      if (endRow <= bounds.getFirst() || firstRow >= bounds.getLast()) {
-        continue;
+      int index = Collections.binarySearch(bounds, rows.getFirst().getFirstRow());
+      if (index >= 0
+          && bounds.get(index + 1) == getEndRow(rows.getLast())
+          && rows.size() == 1
+          && hasSameContext(binding, entry)) {
+        indexesByBatch.put(entry.getBatch(), index);
       }
-      int index = Collections.binarySearch(bounds, firstRow);
-      if (index < 0
-          || bounds.get(index + 1) != endRow
-          || rows.size() > 1
-          || !hasSameContext(binding, entry)) {
-        return Collections.emptyNavigableMap();
-      }
-      indexesByBatch.put(entry.getBatch(), index);
     }
     return indexesByBatch;
+  }
+
+  /**
+   * Returns the numbers of the micro-batches that every sink binds, so that they need no further
+   * dispatch. A build without version 7 binds none of a dispatch if any of them differs.
+   */
+  public static Set<Long> findBoundBatches(
+      EarlyBinding binding, BatchOrder order, int clusterVersion) {
+    Set<Long> batches = matchBatches(binding, order).keySet();
+    return clusterVersion >= ClusterVersion.V7
+            || batches.size() == listOverlappingEntries(binding, order).size()
+        ? batches
+        : Set.of();
+  }
+
+  /** Returns the retained micro-batches that have rows of the dispatch. */
+  private static List<OrderedBatch> listOverlappingEntries(EarlyBinding binding, BatchOrder order) {
+    List<Integer> bounds = binding.getRowBoundsList();
+    return order.listRunEntries(binding.getRecordId()).stream()
+        .filter(
+            entry -> {
+              List<RowRange> rows = listRows(entry);
+              return getEndRow(rows.getLast()) > bounds.getFirst()
+                  && rows.getFirst().getFirstRow() < bounds.getLast();
+            })
+        .toList();
   }
 
   /**

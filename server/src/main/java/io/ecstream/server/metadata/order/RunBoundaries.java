@@ -12,7 +12,10 @@ public final class RunBoundaries {
 
   private RunBoundaries() {}
 
-  /** Returns the requests of each micro-batch that a {@code RunCommit} forms if it accepts all. */
+  /**
+   * Returns the requests of each micro-batch that a {@code RunCommit} forms if it accepts all. From
+   * cluster version 7, this is a rule of the log.
+   */
   public static <T> List<List<T>> splitRequests(
       List<T> requests, ToIntFunction<T> countEvents, int maxBatchEvents) {
     List<List<T>> batches = new ArrayList<>();
