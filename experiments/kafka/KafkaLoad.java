@@ -2,6 +2,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import io.ecstream.config.JobFile;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -41,6 +43,8 @@ final class KafkaLoad {
         EventPool pool = new EventPool(arguments[3], Integer.parseInt(arguments[4]));
         produceRecords(Integer.parseInt(arguments[2]), id -> pool.createRecord(name, id));
       }
+      case "send-file" -> sendFile(name, Path.of(arguments[2]));
+      case "print" -> printValues(name);
       case "latency" ->
           LatencyRun.measureLatency(name, List.of(arguments).subList(2, arguments.length));
       case "join" ->
@@ -141,6 +145,29 @@ final class KafkaLoad {
         readCount += consumer.poll(Duration.ofSeconds(1)).count();
       }
       printRate("consumer", count, startNanos);
+    }
+  }
+
+  /** Sends each line of {@code file} as a record without a key. */
+  private static void sendFile(String topic, Path file) throws IOException {
+    try (var producer = createProducer();
+        var lines = Files.lines(file)) {
+      lines.forEach(line -> producer.send(new ProducerRecord<>(topic, line.getBytes(UTF_8))));
+    }
+  }
+
+  /** Prints the value of each committed record of {@code topic}. */
+  private static void printValues(String topic) throws IOException {
+    try (var consumer =
+            createConsumer(topic, EventPool.ALL_PARTITIONS, IsolationLevel.READ_COMMITTED);
+        var output = new BufferedOutputStream(System.out)) {
+      var endOffsets = consumer.endOffsets(consumer.assignment()).entrySet();
+      while (endOffsets.stream().anyMatch(end -> consumer.position(end.getKey()) < end.getValue())) {
+        for (var record : consumer.poll(POLL_INTERVAL)) {
+          output.write(record.value());
+          output.write('\n');
+        }
+      }
     }
   }
 
