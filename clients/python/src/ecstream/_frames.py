@@ -5,6 +5,7 @@ import unicodedata
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from decimal import Decimal
+from itertools import count
 from typing import Any, Literal
 
 import numpy as np
@@ -23,6 +24,7 @@ from ecstream.hashing import hash_text
 DEFAULT_STREAM = "default"
 _NUMBER = re.compile(r"[+-]?(\d+\.?\d*|\.\d+)(e[+-]?\d{1,4})?", re.ASCII)
 _MAX_NUMBER_LENGTH = 40
+_FLOAT64 = np.dtype(np.float64)
 _INTEGER_AS_FLOAT = re.compile(r"(0|-?[1-9][0-9]*)\.0")
 
 # The name of a numeric column, or that of a text column with one of its categories, and "exact"
@@ -219,7 +221,8 @@ def _format_category(value: object) -> str:
     if not isinstance(value, str | int | float | Decimal | np.integer | np.floating | np.bool):
         raise TypeError(f"{value!r:.80}, expected a string, a number, a boolean or a missing value")
     if isinstance(value, float | np.floating) and value != 0 and float(value).is_integer():
-        if abs(float(value)) >= get_exact_integer_limit(np.asarray(value).dtype):
+        dtype = value.dtype if isinstance(value, np.floating) else _FLOAT64
+        if abs(float(value)) >= get_exact_integer_limit(dtype):
             raise TypeError(
                 f"{value}, a floating-point number that may have been rounded; "
                 "read the column with dtype=str"
@@ -247,15 +250,16 @@ def _index_texts(
         dtype = np.float16 if column.dtype == np.float16 else None
         return indexes, [format_value(value) for value in np.asarray(values, dtype)]
     # pandas.factorize compares strings only up to a NUL, and takes True and 1 for one value.
-    is_present = column.notna().to_numpy()
-    keys = [
-        value if type(value) is str else format_value(value)
-        for value in column[is_present].tolist()
-    ]
-    indexes_by_text = {text: index for index, text in enumerate(dict.fromkeys(keys))}
-    indexes = np.full(len(column), -1, np.intp)
-    indexes[is_present] = [indexes_by_text[key] for key in keys]
-    return indexes, list(indexes_by_text)
+    objects = np.asarray(column, object)
+    texts = objects.tolist()
+    if set(map(type, texts)) != {str}:
+        texts = [
+            text if text is None or type(text) is str else format_value(text)
+            for text in np.where(pd.isna(objects), np.array(None), objects).tolist()
+        ]
+    indexes_by_text: dict[str | None, int] = defaultdict(count().__next__, {None: -1})
+    indexes = np.fromiter(map(indexes_by_text.__getitem__, texts), np.intp, len(texts))
+    return indexes, [text for text in indexes_by_text if text is not None]
 
 
 def _find_label(column_name: str, text: str, label_values: tuple[str, str]) -> float:

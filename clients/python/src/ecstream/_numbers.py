@@ -1,5 +1,6 @@
 """Conversion of numpy, pandas and Python values to float64."""
 
+import functools
 import math
 
 import numpy as np
@@ -31,6 +32,7 @@ def is_missing_word(text: str) -> bool:
     return strip_spaces(text).lower() in _MISSING_WORDS
 
 
+@functools.cache
 def get_exact_integer_limit(dtype: np.dtype[np.floating]) -> float:
     """Returns the magnitude from which a float of `dtype` may be a rounded integer."""
     return float(2 ** min(np.finfo(dtype).nmant + 1, 53))
