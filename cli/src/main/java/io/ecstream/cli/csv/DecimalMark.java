@@ -24,7 +24,11 @@ enum DecimalMark {
   }
 
   static boolean isAmbiguous(String text) {
-    return AMBIGUOUS_NUMBER.matcher(text).matches();
+    // The index is checked first, because the pattern is slow for a call per row.
+    int index = text.length() - ".000".length();
+    return index > 0
+        && (text.charAt(index) == '.' || text.charAt(index) == ',')
+        && AMBIGUOUS_NUMBER.matcher(text).matches();
   }
 
   /** Returns the only mark under which {@code text} is a number, if there is such a mark. */
