@@ -21,3 +21,27 @@ a quorum of history marks must confirm the log, and a second blank disk needs wi
 
 **Limit.** If a remaining disk is an old copy after all, and the other one lagged, commits that no mark has yet are lost. That is two failed disks, and only the declared one had the evidence.
 `AdmissionTest.keepsNewCommitsWhenADeclaredControllerReturnsWithItsDisk` shows that the later commits survive its return, and `ControllerHistoryTest.admitsNoShortLogAfterADeclaration` that marks refuse an older copy.
+
+## Why no admission rule can detect a recent snapshot
+
+Let the controllers be A, B and C, and let T be any time at which a synced payload or a subscriber's commit still waits for its entry.
+
+| Run | Events |
+| --- | --- |
+| 1 | The power fails at T, and A's disk is lost |
+| 2 | B's disk is snapshotted at T. A and B then sync the entry, and it is delivered and acknowledged. The power fails before any other node syncs again. A's disk is lost, and B starts from the snapshot |
+
+Delivery needs a witness and its partner to have the entry in memory, and no sync on a third disk. So run 2 exists, and after it each remaining disk has the same bytes as after run 1.
+A rule sees only those bytes, and so decides both runs alike. It loses a commit in run 2 if it resumes. If it refuses, it breaks P1 in run 1, which is a power loss with one lost disk.
+The declaration is not the cause: the two runs also exist if A starts with an empty disk.
+
+| Option | Result |
+| --- | --- |
+| Write the marks more often | Shortens the interval, and leaves run 2 |
+| Refuse while a source has payload beyond the log | Refuses run 1 after every power loss under load. It misses entries without payload, such as a job update |
+| Order that payload again | Keeps the events, but can give them other micro-batches than the results that were already delivered |
+| Refuse unless the controllers stopped cleanly | Refuses every power loss, which is the only use of the command |
+| Require a lease that the marks record in advance | Run 1 has the same lease, so it is refused too |
+| Sync each entry on a third disk before its delivery | Removes run 2. Every commit then waits for the slowest controller, or for a further sync on a witness while one lags |
+
+Only the last option is a fix. It was not built, because it lengthens every commit for a case with two failed disks, which the guarantees exclude. The expected failure stays.

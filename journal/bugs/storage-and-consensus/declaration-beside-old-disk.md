@@ -9,4 +9,4 @@
 - **Rejected:** refusing every log that lacks a mark. That also refuses a controller that was only down.
 - **Still open:** a copy that is newer than the last marks, so from about the last second (`admitsNoSlightlyShortLogBesideARecentCopyAfterADeclaration`, an expected failure).
   Every remaining disk then equals that of a power loss at the time of the copy, apart from payload that may be uncommitted. So a fix must sync each commit on a third disk before its delivery:
-  on the third controller or, while that lags, on two witnesses. That changes the latency of every commit, and was not attempted.
+  on the third controller or, while that lags, on two witnesses. That changes the latency of every commit, and was not attempted. [No refusal can replace it](../../declare-lost.md#why-no-admission-rule-can-detect-a-recent-snapshot).

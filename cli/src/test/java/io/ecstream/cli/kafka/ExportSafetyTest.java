@@ -10,7 +10,6 @@ import com.google.protobuf.ByteString;
 import io.ecstream.cli.JavaProcess;
 import io.ecstream.client.Event;
 import io.ecstream.client.Producer;
-import io.ecstream.testing.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -233,7 +232,6 @@ class ExportSafetyTest extends KafkaFixture {
   }
 
   @Test
-  @ExpectedFailure("the mark of a replaced subscription is not in Kafka")
   void refusesAReplacedSubscriptionThatIsCreatedAgain() throws Exception {
     String newName = outputTopic + "-new";
     produceEvents(1, ByteString.EMPTY);

@@ -3,7 +3,6 @@ package io.ecstream.kafka.export;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -22,7 +21,8 @@ final class EarlierReconciliations {
   /** The first offset follows. No subscription's name starts so. */
   private final String keyPrefix;
 
-  private final NavigableMap<Long, String> tokensByOffset = new TreeMap<>();
+  private final NavigableMap<Long, ConsumerRecord<byte[], byte[]>> recordsByOffset =
+      new TreeMap<>();
 
   EarlierReconciliations(PositionOwner owner, PositionTopic topic) {
     this.partition = topic.getPartition();
@@ -34,28 +34,32 @@ final class EarlierReconciliations {
     String key = record.key() == null ? "" : new String(record.key(), UTF_8);
     if (key.startsWith(keyPrefix)) {
       long offset = Long.parseLong(key.substring(keyPrefix.length()));
-      tokensByOffset.tailMap(offset).clear(); // It has compared the records of those histories.
-      tokensByOffset.put(offset, new String(record.value(), UTF_8));
+      recordsByOffset.tailMap(offset).clear(); // It has compared the records of those histories.
+      recordsByOffset.put(offset, record);
     }
   }
 
   /** Returns the offset from which the topic has another history, at most {@code firstOffset}. */
   long findDivergence(MatchedRecords history, long firstOffset) throws InterruptedException {
-    for (Map.Entry<Long, String> entry : tokensByOffset.headMap(firstOffset).entrySet()) {
-      if (!history.isCurrentHistory(firstOffset, entry.getValue())) {
+    for (var entry : recordsByOffset.headMap(firstOffset).entrySet()) {
+      ConsumerRecord<byte[], byte[]> record = entry.getValue();
+      if (!history.isCurrentHistory(
+          firstOffset, new String(record.value(), UTF_8), record.headers())) {
         return entry.getKey();
       }
     }
     return firstOffset;
   }
 
-  void storeReconciliation(TransactionWriter writer, long offset, String historyToken) {
+  void storeReconciliation(
+      TransactionWriter writer, long offset, String historyToken, ReconciliationMarker marker) {
     writer.writeRecords(
         List.of(
             new ProducerRecord<>(
                 partition.topic(),
                 partition.partition(),
                 (keyPrefix + offset).getBytes(UTF_8),
-                historyToken.getBytes(UTF_8))));
+                historyToken.getBytes(UTF_8),
+                marker.encodeHeaders())));
   }
 }

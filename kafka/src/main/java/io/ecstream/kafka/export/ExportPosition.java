@@ -3,6 +3,7 @@ package io.ecstream.kafka.export;
 import io.ecstream.kafka.format.ResultJson;
 import io.ecstream.kafka.sharing.Assignment;
 import io.ecstream.protocol.StreamShards;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +16,9 @@ final class ExportPosition {
   static final int ALL_SHARDS = (1 << SHARD_COUNT) - 1;
 
   private final Map<Integer, PositionRecord> records = new HashMap<>();
+
+  /** Those that follow the last of {@link #records} in the topic. */
+  private final List<StreamClaim> laterClaims = new ArrayList<>();
 
   private int writerLimit = 1;
   private long otherEndOffset;
@@ -31,6 +35,17 @@ final class ExportPosition {
   void applyRecord(PositionRecord record) {
     record.listShards().forEach(shard -> records.put(shard, record));
     writerLimit = record.writerLimit();
+    laterClaims.clear();
+  }
+
+  /** Applies a claim that follows all earlier records in the topic. */
+  void applyClaim(StreamClaim claim) {
+    laterClaims.add(claim);
+  }
+
+  /** Returns the claims after the position's last record; all of them for an empty position. */
+  List<StreamClaim> getLaterClaims() {
+    return laterClaims;
   }
 
   /** Applies the last exported result of another subscription. */
@@ -42,6 +57,7 @@ final class ExportPosition {
   void addEarlierRecords(ExportPosition earlier) {
     if (isEmpty()) {
       writerLimit = earlier.writerLimit;
+      laterClaims.addAll(earlier.laterClaims);
     }
     earlier.records.forEach(records::putIfAbsent);
 

@@ -23,6 +23,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Headers;
 
 /**
  * The records of a topic that a reconciliation has matched or abandoned, although their offset is
@@ -73,7 +74,7 @@ final class MatchedRecords {
               KEY_FORMAT.matcher(record.key() == null ? "" : new String(record.key(), UTF_8));
           if (key.matches()
               && Long.parseLong(key.group(1)) <= firstOffset
-              && isCurrentHistory(firstOffset, key.group(2))) {
+              && isCurrentHistory(firstOffset, key.group(2), record.headers())) {
             LongBuffer values = ByteBuffer.wrap(record.value()).asLongBuffer();
             while (values.hasRemaining()) {
               hashes.add(values.get());
@@ -95,7 +96,8 @@ final class MatchedRecords {
   }
 
   /** Stores the added records. They count once the subscription has reached {@code endOffset}. */
-  void storeRecords(TransactionWriter writer, long endOffset, String historyToken) {
+  void storeRecords(
+      TransactionWriter writer, long endOffset, String historyToken, ReconciliationMarker marker) {
     ImmutableLongArray hashes = addedHashes.build();
     for (int index = 0; index < hashes.length(); index += MAX_HASHES_PER_RECORD) {
       ImmutableLongArray part =
@@ -105,11 +107,21 @@ final class MatchedRecords {
       byte[] key = ("\0matched/" + endOffset + "/" + historyToken + "/" + index).getBytes(UTF_8);
       writer.writeRecords(
           List.of(
-              new ProducerRecord<>(partition.topic(), partition.partition(), key, value.array())));
+              new ProducerRecord<>(
+                  partition.topic(),
+                  partition.partition(),
+                  key,
+                  value.array(),
+                  marker.encodeHeaders())));
     }
   }
 
-  boolean isCurrentHistory(long firstOffset, String historyToken) throws InterruptedException {
+  /** Returns whether the cluster descends from the reconciliation that has stored a record. */
+  boolean isCurrentHistory(long firstOffset, String historyToken, Headers recordHeaders)
+      throws InterruptedException {
+    if (ReconciliationMarker.isDiscarded(cluster, recordHeaders)) {
+      return false;
+    }
     try {
       Subscriber.open(cluster, subscription, firstOffset, historyToken).close();
       return true;

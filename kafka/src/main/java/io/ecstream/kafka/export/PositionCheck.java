@@ -106,6 +106,7 @@ record PositionCheck(
 
   /** Throws unless {@code writer} can continue. Sets an empty position to the subscription's. */
   void checkPosition(TransactionWriter writer) throws InterruptedException {
+    checkClaims();
     if (position.isEmpty()) {
       checkFirstStart();
       initializePosition(writer);
@@ -239,6 +240,16 @@ record PositionCheck(
             .setPosition(subscription.getPosition())
             .setSkippedCount(subscription.getSkippedCount())
             .build();
+  }
+
+  private void checkClaims() {
+    for (StreamClaim claim : position.getLaterClaims()) {
+      if (claim.replacesSubscription(owner, subscription.getFilter())) {
+        throw new IllegalArgumentException(
+            "a reconciliation has replaced subscription '%s' by '%s' as the source of topic '%s'; to continue with '%1$s', run its export once with --reconcile"
+                .formatted(subscription.getName(), claim.owner().subscription(), topic));
+      }
+    }
   }
 
   /** Subscriptions of some streams may share a topic. */

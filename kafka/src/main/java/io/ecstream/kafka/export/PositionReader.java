@@ -153,6 +153,7 @@ final class PositionReader implements AutoCloseable {
       position.applyRecord(decoded.get());
       return;
     }
+    StreamClaim.decodeRecord(record).ifPresent(position::applyClaim);
     if (ResultJson.isResult(record.value())) {
       position.applyOtherResult(record.value());
     }

@@ -124,7 +124,9 @@ final class Reconciler {
       retentionCheck.checkTopic(services.admin(), this::forEachUnmatchedKey);
     }
     writeListener.run();
-    earlierReconciliations.storeReconciliation(writer, divergentOffset, historyToken);
+    StreamClaim.storeClaims(writer, services.positionTopic(), owner, subscription);
+    ReconciliationMarker marker = ReconciliationMarker.commitMarker(cluster, topic);
+    earlierReconciliations.storeReconciliation(writer, divergentOffset, historyToken, marker);
     SubscriptionPart part = services.subscription().openShards(subscription, Assignment.ALL);
     try (Subscriber subscriber = Subscriber.open(cluster, part, firstOffset, "")) {
       ResultRecords records = createRecords(subscriber, this::skipIfExported);
@@ -137,7 +139,7 @@ final class Reconciler {
         }
       }
       long nextOffset = ResultJson.decodeOffset(lastResult) + 1;
-      matchedRecords.storeRecords(writer, nextOffset, subscriber.getHistoryToken());
+      matchedRecords.storeRecords(writer, nextOffset, subscriber.getHistoryToken(), marker);
       writer.writePositions(createPositions(lastResult, subscriber, false));
       services.binding().clearReplacement(subscription);
       services.binding().bindSubscription(subscription);
