@@ -20,6 +20,7 @@ import io.ecstream.launcher.LocalCluster;
 import io.ecstream.protocol.v1.CommitPositionRequest;
 import io.ecstream.protocol.v1.ResultsGrpc;
 import io.ecstream.protocol.v1.SubscribeRequest;
+import io.ecstream.testing.ExpectedFailure;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
@@ -80,6 +81,25 @@ class ConsumeRestoreTest {
 
     assertOffsetWithoutTokenIsRefused();
     assertOffsetAfterAnotherReadersCommitIsRefused();
+  }
+
+  @Test
+  @ExpectedFailure("an offset at the position needs no history token")
+  void refusesAStoredOffsetOfADiscardedHistoryAtThePosition(@TempDir Path backupDirectory)
+      throws Exception {
+    String config = small.getConfigOption();
+    sendEvent("kept");
+    copyData(backupDirectory);
+    sendEvent("discarded");
+    runSuccessfully("consume", config, "--until-end");
+    long storedOffset = small.getPosition("default");
+    restoreData(backupDirectory);
+    sendEvent("new");
+    runSuccessfully("consume", config, "--until-end");
+
+    ClientConfig client = ClientConfigs.create(small.getCluster().getConfig());
+    assertThatThrownBy(() -> Subscriber.open(client, "default", storedOffset).close())
+        .hasMessageContaining("history_token");
   }
 
   @Test
