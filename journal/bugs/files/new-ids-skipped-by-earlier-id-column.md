@@ -6,4 +6,4 @@
 - **Fix:** A match under only an earlier id column is refused. An entry is not compared with the row's id from another column. A cursor's ids under earlier stream or id columns count only if the values, with the earlier labels, are equal too. An entry without recorded columns counts only with equal values if the file has several id columns.
 - **Tests:** In `SkippedRowsTest`: `refusesANewIdThatMatchesOnlyUnderAnEarlierIdColumn`, `sendsARowWhoseUnusedIdAndValuesEqualThoseOfACommittedEvent`, `skipsByCountUnderEarlierKeyColumnsOnlyIfTheValuesAreEqual` and `refusesAnIdWithOtherValuesIfTheIndexDoesNotRecordItsColumn`. `ProduceHistoryTest` required the skip under an earlier id column, and now accepts a refusal there.
 - **Cost:** A sliding export that overlaps rows sent under the earlier id column is refused until those rows are removed.
-- **Not fixed:** A file that starts with all events of an earlier input, equal in every sent field, is still resumed, whatever its new id column holds. The cursor of an input with ids does not cover unused columns.
+- **Fixed [later](new-key-column-not-compared.md):** A file that starts with all events of an earlier input, equal in every sent field, was still resumed, whatever its new id column holds. The cursor of an input with ids did not cover unused columns.

@@ -180,6 +180,20 @@ public final class CsvRow {
     return hash;
   }
 
+  /**
+   * Returns the 64-bit FNV-1a hash of the field's characters without surrounding spaces, or 0 for a
+   * blank field. Cursors store it.
+   */
+  long hashText(int column) {
+    int start = skipLeadingSpace(text, boundaries[column], boundaries[column + 1]);
+    int end = skipTrailingSpace(text, start, boundaries[column + 1]);
+    long hash = 0xcbf29ce484222325L;
+    for (int index = start; index < end; index++) {
+      hash = (hash ^ text[index]) * 0x100000001b3L;
+    }
+    return start == end ? 0 : hash;
+  }
+
   boolean isFieldBlank(int column) {
     return skipLeadingSpace(text, boundaries[column], boundaries[column + 1])
         == boundaries[column + 1];

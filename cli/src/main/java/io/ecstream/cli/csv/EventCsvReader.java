@@ -353,6 +353,11 @@ public final class EventCsvReader implements Closeable {
     return sequencer.getFirstEmptyRowIndex();
   }
 
+  /** Returns whether a returned event has an empty id field, and so the index of its row as id. */
+  public boolean hasEmptyId(long eventIndex) {
+    return sequencer.hasEmptyId(eventIndex);
+  }
+
   /** Returns whether a row of empty values has been returned or skipped. */
   public boolean hasEmptyRows() {
     return sequencer.hasEmptyRows();

@@ -27,27 +27,37 @@ public final class RowIdentityParser {
   private static final NumberParser POINT_PARSER = new NumberParser(DecimalMark.POINT, false);
   private static final NumberParser COMMA_PARSER = new NumberParser(DecimalMark.COMMA, false);
 
+  private static final long[] NO_HASHES = {};
+
   private final int[] comparedColumns;
+  private final int[] textColumns;
   private final List<EventLayout> otherLayouts;
   private final ToDoubleBiFunction<CsvRow, EventLayout> labelParser;
 
   public RowIdentityParser(
       int[] comparedColumns,
+      int[] textColumns,
       List<EventLayout> otherLayouts,
       ToDoubleBiFunction<CsvRow, EventLayout> labelParser) {
     this.labelParser = labelParser;
     this.comparedColumns = comparedColumns;
+    this.textColumns = textColumns;
     this.otherLayouts = otherLayouts;
   }
 
   public RowIdentity parseRow(CsvRow row) {
-    long[] hashes = new long[comparedColumns.length];
+    long[] hashes = comparedColumns.length == 0 ? NO_HASHES : new long[comparedColumns.length];
     for (int index = 0; index < hashes.length; index++) {
       hashes[index] = hashValue(row, comparedColumns[index]);
     }
-    List<KeyFields> keys = new ArrayList<>(otherLayouts.size());
+    long[] textHashes = textColumns.length == 0 ? NO_HASHES : new long[textColumns.length];
+    for (int index = 0; index < textHashes.length; index++) {
+      textHashes[index] = row.hashText(textColumns[index]);
+    }
+    List<KeyFields> keys =
+        otherLayouts.isEmpty() ? List.of() : new ArrayList<>(otherLayouts.size());
     otherLayouts.forEach(layout -> keys.add(parseKey(row, layout)));
-    return new RowIdentity(row.getLine(), hashes, keys);
+    return new RowIdentity(row.getLine(), hashes, textHashes, keys);
   }
 
   private KeyFields parseKey(CsvRow row, EventLayout layout) {

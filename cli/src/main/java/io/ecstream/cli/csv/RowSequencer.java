@@ -1,5 +1,8 @@
 package io.ecstream.cli.csv;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import io.ecstream.cli.csv.EventParser.ParsedBlock;
@@ -19,6 +22,7 @@ final class RowSequencer {
   private final int idColumn;
   private final CommittedPrefix prefix;
   private final TotalsSumCheck sumCheck;
+  private final RangeSet<Long> emptyIdIndexes = TreeRangeSet.create();
   private long eventCount;
   private long skippedRowCount;
   private long nonemptyEndIndex;
@@ -34,6 +38,10 @@ final class RowSequencer {
 
   long getFirstEmptyRowIndex() {
     return firstEmptyRowIndex;
+  }
+
+  boolean hasEmptyId(long eventIndex) {
+    return emptyIdIndexes.contains(eventIndex);
   }
 
   long getEventCount() {
@@ -108,6 +116,9 @@ final class RowSequencer {
         // The run that skipped the empty rows did not count them either.
         long rowIndex = eventCount + (eventCount < prefix.emptyRowStart() ? 0 : skippedRowCount);
         eventIds.putLong(row * Long.BYTES, rowIndex);
+        if (idColumn >= 0) {
+          emptyIdIndexes.add(Range.closedOpen(eventCount, eventCount + 1));
+        }
       }
       if (block.emptyRows().get(row)) {
         firstEmptyRowIndex = Math.min(firstEmptyRowIndex, eventCount);

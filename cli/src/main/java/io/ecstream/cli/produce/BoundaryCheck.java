@@ -53,7 +53,12 @@ final class BoundaryCheck {
   /** Each boundary that has matched, and whether it did with its label. */
   private final Set<Map.Entry<Boundary, Boolean>> matchedKeys = new HashSet<>();
 
-  BoundaryCheck(InputRegistry registry, IndexSession session, String producerId, PrintWriter errors)
+  BoundaryCheck(
+      InputRegistry registry,
+      IndexSession session,
+      String producerId,
+      InputLayout layout,
+      PrintWriter errors)
       throws IOException, InterruptedException {
     this.registry = registry;
     this.session = session;
@@ -65,7 +70,16 @@ final class BoundaryCheck {
         .getBoundariesByProducer()
         .forEach(
             (inputId, boundaries) -> {
-              if (!inputId.equals(producerId)) {
+              if (inputId.equals(producerId)) {
+                return;
+              }
+              if (boundaries.isUnkeyed()) {
+                // Its rows may have had this input's id column before a job update named it.
+                if (layout.getCurrentLayout().hasIdColumn()
+                    && layout.lacksIdColumnUnder(boundaries.firstHash())) {
+                  otherIds.add(inputId);
+                }
+              } else {
                 var target = boundaries.hasKeyHashes() ? boundariesByKey : boundariesByFields;
                 target.put(boundaries.firstHash(), new Boundary(inputId, 0));
                 target.put(boundaries.lastHash(), new Boundary(inputId, boundaries.rowCount() - 1));
@@ -88,7 +102,7 @@ final class BoundaryCheck {
     }
     if (!names.isEmpty()) {
       errors.printf(
-          "note: this machine's index lacks inputs that another machine or release sent, so only their first and last events are compared: %s. Run produce on one here to index it%n",
+          "note: this machine's index lacks inputs that another machine or release sent, or that had no ids, so only their first and last events are compared: %s. Run produce on one here to index it%n",
           String.join(", ", names));
     }
   }
@@ -98,7 +112,7 @@ final class BoundaryCheck {
     for (String inputId : absentInputs.reversed()) {
       if (mayBeCommittedElsewhere(new Boundary(inputId, 0))) {
         throw new IllegalArgumentException(
-            "--skip-committed cannot tell which rows of %s are committed, because the input of producer '%s' is not in this machine's index, as if another machine or release sent it. Nothing was sent. Run produce on that input here to index it, or pass the --index-directory that has it. If no unindexed input shares a row with this one, pass --allow-unindexed-inputs"
+            "--skip-committed cannot tell which rows of %s are committed, because the input of producer '%s' is not in this machine's index, as if another machine or release sent it, or it was sent before the job named an id column. Nothing was sent. Run produce on that input here to index it, or pass the --index-directory that has it. If no unindexed input shares a row with this one, pass --allow-unindexed-inputs"
                 .formatted(inputName, inputId));
       }
     }
@@ -152,10 +166,19 @@ final class BoundaryCheck {
     }
   }
 
+  /** Returns whether any machine has recorded keys of this input. */
+  boolean hasRecordedKeys() {
+    Boundaries boundaries = pages.getBoundariesByProducer().get(producerId);
+    return boundaries != null && !boundaries.isUnkeyed();
+  }
+
   /** Returns whether a run of this input has started and not ended, so that it may still send. */
   boolean hasUnfinishedRun() {
     Boundaries boundaries = pages.getBoundariesByProducer().get(producerId);
-    return boundaries != null && boundaries.hasKeyHashes() && boundaries.finalProgress() == null;
+    return boundaries != null
+        && boundaries.hasKeyHashes()
+        && !boundaries.isUnkeyed()
+        && boundaries.finalProgress() == null;
   }
 
   void commitBoundaries(Boundaries boundaries) throws InterruptedException {

@@ -32,7 +32,16 @@ final class BoundaryPages {
       long firstHash,
       long lastHash,
       boolean hasKeyHashes,
-      @Nullable InputProgress finalProgress) {}
+      @Nullable InputProgress finalProgress) {
+    /** Returns the entry of an input without ids, which was read with these column names. */
+    static Boundaries createUnkeyed(int namesHash) {
+      return new Boundaries(0, namesHash, 0, true, null);
+    }
+
+    boolean isUnkeyed() {
+      return rowCount == 0 && hasKeyHashes;
+    }
+  }
 
   private static final int FORMAT_VERSION = 16;
 

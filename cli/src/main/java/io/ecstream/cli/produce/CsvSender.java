@@ -147,9 +147,14 @@ public final class CsvSender {
                 keyCheck,
                 new InputRun.Settings(
                     sendOptions.acceptsUnterminatedLine, eventsPerSecond, eventListener, errors));
-    // Rows without ids in different inputs are different events.
-    if (!sendOptions.usesIndex || !(layout.hasIdColumn() || currentLayout.hasIdColumn())) {
+    if (!sendOptions.usesIndex) {
       return createRun.apply(KeyCheck.NONE).sendInput(layout);
+    }
+    // Rows without ids in different inputs are different events.
+    if (!layout.hasIdColumn() && !currentLayout.hasIdColumn()) {
+      return createRun
+          .apply(new UnkeyedInputRecorder(registry, state.producerId(), currentLayout, errors))
+          .sendInput(layout);
     }
     Policy policy =
         producerId != null ? Policy.SEND : matcher.skipsChangedRows() ? Policy.SKIP : Policy.REFUSE;
@@ -161,6 +166,7 @@ public final class CsvSender {
               registry,
               reader.getInputName(),
               state,
+              layout,
               policy,
               sendOptions.allowsUnindexedInputs,
               errors);

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * int8      emptyRows.hasEvents
  * int64     labelPresenceHash
  * int8      the number of columnHashes
- * byte[6]   zeros, not read
+ * int48     unusedColumnsHash
  * byte[16]  prefixHash                   format version 1 ends here
  * int64     checksums.sum
  * int64     checksums.weightedSum        format version 3 ends here
@@ -45,6 +45,7 @@ import org.jspecify.annotations.Nullable;
  *     earlier format versions
  * @param labelPresenceHash null in earlier format versions
  * @param columnHashes see {@link ColumnDigests}; none for an input with ids
+ * @param unusedColumnsHash see {@link UnusedColumnDigest}; earlier releases wrote and ignore zeros
  * @param progress in earlier format versions, its token is the start of {@code prefixHash}
  */
 record InputCursor(
@@ -56,6 +57,7 @@ record InputCursor(
     ByteString idsHash,
     @Nullable Long labelPresenceHash,
     List<Long> columnHashes,
+    long unusedColumnsHash,
     InputProgress progress,
     List<EpochStart> epochStarts,
     boolean hasEarlierFormat) {
@@ -80,6 +82,8 @@ record InputCursor(
   private static final int FIRST_VERSION_WITH_EMPTY_ROWS = 9;
   private static final int LABEL_PRESENCE_OFFSET = 10;
   private static final int COLUMN_COUNT_OFFSET = 18;
+  private static final long UNUSED_COLUMNS_MASK =
+      (1L << (UnusedColumnDigest.HASH_BYTES * Byte.SIZE)) - 1;
   private static final int PREFIX_HASH_OFFSET = 25;
   private static final int CHECKSUMS_OFFSET = PREFIX_HASH_OFFSET + PrefixDigest.HASH_BYTES;
   private static final int COLUMNS_OFFSET = CHECKSUMS_OFFSET + 2 * Long.BYTES;
@@ -113,6 +117,7 @@ record InputCursor(
           NO_IDS_HASH,
           null,
           List.of(),
+          UnusedColumnDigest.ABSENT_HASH,
           new InputProgress(sequence, 0),
           List.of(),
           false);
@@ -165,6 +170,9 @@ record InputCursor(
         idsHash,
         hasCurrentFormat ? fields.getLong(LABEL_PRESENCE_OFFSET) : null,
         columnHashes,
+        hasCurrentFormat
+            ? fields.getLong(PREFIX_HASH_OFFSET - Long.BYTES) & UNUSED_COLUMNS_MASK
+            : UnusedColumnDigest.ABSENT_HASH,
         progress,
         epochStarts,
         !hasCurrentFormat);
@@ -184,7 +192,8 @@ record InputCursor(
             .put((byte) (emptyRows.hasEvents() ? 1 : 0))
             .putLong(Objects.requireNonNull(labelPresenceHash))
             .put((byte) columnHashes.size())
-            .position(PREFIX_HASH_OFFSET)
+            .putShort((short) (unusedColumnsHash >>> Integer.SIZE))
+            .putInt((int) unusedColumnsHash)
             .put(prefixHash.toByteArray())
             .putLong(sums.sum())
             .putLong(sums.weightedSum())
@@ -199,6 +208,11 @@ record InputCursor(
     columnHashes.forEach(bytes::putLong);
     epochStarts.forEach(start -> bytes.putInt(start.epoch()).putLong(start.row()));
     return ByteString.copyFrom(bytes.flip());
+  }
+
+  /** Returns whether the input is known to have been sent without an id column. */
+  boolean lacksIds() {
+    return !hasEarlierFormat && !prefixHash.isEmpty() && idsHash.equals(NO_IDS_HASH);
   }
 
   long getRowCount() {

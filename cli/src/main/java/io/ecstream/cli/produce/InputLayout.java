@@ -182,13 +182,14 @@ final class InputLayout {
 
   /**
    * Makes {@code reader} return the keys under the other layouts, and the hashes of {@code
-   * comparedColumns}.
+   * comparedColumns} and {@code textColumns}.
    */
-  void selectIdentities(EventCsvReader reader, int[] comparedColumns) {
-    if (comparedColumns.length > 0 || !otherLayouts.isEmpty()) {
+  void selectIdentities(EventCsvReader reader, int[] comparedColumns, int[] textColumns) {
+    if (comparedColumns.length > 0 || textColumns.length > 0 || !otherLayouts.isEmpty()) {
       List<EventLayout> layouts = otherLayouts.stream().map(InputLayout::findFieldColumns).toList();
       reader.setIdentityParser(
-          new RowIdentityParser(comparedColumns, layouts, reader.getLabelParser())::parseRow);
+          new RowIdentityParser(comparedColumns, textColumns, layouts, reader.getLabelParser())
+              ::parseRow);
     }
   }
 
@@ -208,6 +209,21 @@ final class InputLayout {
     return IntStream.range(0, header.names().size())
         .filter(column -> !hashedColumns.contains(column))
         .toArray();
+  }
+
+  /** Like {@link #listUnhashedColumns}, without the columns of categories. */
+  IntStream streamUnusedColumns() {
+    Set<Integer> featureColumns =
+        hashedJob.getFeaturesList().stream()
+            .map(feature -> header.findColumn(JobDescriptions.getColumnName(feature)))
+            .collect(Collectors.toSet());
+    return Arrays.stream(listUnhashedColumns()).filter(column -> !featureColumns.contains(column));
+  }
+
+  /** Returns the stream and id columns that the input has. */
+  IntStream streamKeyColumns() {
+    EventLayout fields = findFieldColumns();
+    return IntStream.of(fields.stream(), fields.eventId()).filter(column -> column >= 0).distinct();
   }
 
   /**
@@ -273,6 +289,12 @@ final class InputLayout {
   int hashColumnNames() {
     InputColumns names = JobDescriptions.getColumns(parsedJob);
     return String.join("\n", names.stream(), names.eventId(), names.label()).hashCode();
+  }
+
+  /** Returns whether the input has no id column under the column names of {@code namesHash}. */
+  boolean lacksIdColumnUnder(long namesHash) {
+    return inputLayouts.stream()
+        .anyMatch(layout -> layout.hashColumnNames() == namesHash && !layout.hasIdColumn());
   }
 
   /** Returns whether the input has the feature columns that the hashes of {@code cursor} cover. */

@@ -122,6 +122,18 @@ record InputMatcher(EventCsvReader reader, boolean skipsChangedRows, boolean isN
     } else if (cursor.emptyRows().hasEvents() && !reader.readsEmptyRows()) {
       difference =
           "they include rows of empty values, which are no events in an input with an id column. Nothing was sent. Write NA into a feature of each, or put the later rows in a new file";
+    } else if (!(isNamed && skipsChangedRows)
+        && hasAllRows
+        && position.matchesValues(cursor)
+        && !position.listUnverifiedKeyColumns(cursor).isEmpty()) {
+      difference =
+          "their events are equal, but a job update has made the column '%s' a part of the key, and %s. Nothing was sent. If they are the same rows, pass --skip-committed --producer-id %s to send only the later events"
+              .formatted(
+                  String.join("' and '", position.listUnverifiedKeyColumns(cursor)),
+                  cursor.unusedColumnsHash() == UnusedColumnDigest.ABSENT_HASH
+                      ? "the cursor of an earlier release does not show which values it had"
+                      : "it or another unused column has changed",
+                  state.producerId());
     } else if (!isNamed && position.layout.canCompareIds(cursor) && !position.matchesIds(cursor)) {
       difference =
           (hasAllRows

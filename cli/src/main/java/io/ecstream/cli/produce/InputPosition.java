@@ -56,6 +56,7 @@ final class InputPosition {
   private final TextIdDigest textIdDigest = new TextIdDigest();
   private final KeyDigests keyDigests;
   private final ColumnDigests columnDigests;
+  private final UnusedColumnDigest unusedDigest;
   private final boolean acceptsUnterminatedLine;
   private EventChecksums checksums = EventChecksums.EMPTY;
   private @Nullable EventColumns untakenEvents;
@@ -80,7 +81,8 @@ final class InputPosition {
         layout.hasIdColumn() && cursor.columnHashes().isEmpty()
             ? new int[0]
             : layout.listUnhashedColumns();
-    layout.selectIdentities(reader, comparedColumns);
+    unusedDigest = new UnusedColumnDigest(layout);
+    layout.selectIdentities(reader, comparedColumns, unusedDigest.getColumns());
     columnDigests =
         new ColumnDigests(
             Arrays.stream(comparedColumns).mapToObj(reader.getHeader().names()::get).toList());
@@ -172,7 +174,7 @@ final class InputPosition {
       }
       try (EventCsvReader secondReader = layout.reopenReader(reader)) {
         secondReader.setCommittedPrefix(prefix);
-        layout.selectIdentities(secondReader, new int[0]);
+        layout.selectIdentities(secondReader, new int[0], new int[0]);
         index = 0;
         for (Block block = readBlock(secondReader);
             block != null;
@@ -255,7 +257,7 @@ final class InputPosition {
         .mapToLong(
             row ->
                 IDENTITY_BYTES * (1 + row.otherKeys().size())
-                    + (long) row.columnHashes().length * Long.BYTES)
+                    + (long) (row.columnHashes().length + row.textHashes().length) * Long.BYTES)
         .sum();
   }
 
@@ -295,6 +297,7 @@ final class InputPosition {
     addedDigest.addEvents(events);
     keyDigests.addEvents(events, identities, firstIndex);
     columnDigests.addRows(identities, firstIndex);
+    unusedDigest.addRows(identities, firstIndex);
     textIdDigest.addEvents(events, firstIndex);
     checksums = checksums.addEvents(checksumTask.join(), firstIndex);
     return events;
@@ -311,8 +314,10 @@ final class InputPosition {
         return false;
       }
       long firstIndex = getEventCount();
-      EventColumns events = takeEvents((int) Math.min(loadedCount, eventIndex - firstIndex));
-      keyCheck.addCommittedRows(layout, events, firstIndex);
+      int eventCount = (int) Math.min(loadedCount, eventIndex - firstIndex);
+      List<RowIdentity> identities = peekIdentities(eventCount);
+      keyCheck.addCommittedRows(
+          layout, takeEvents(eventCount), identities, firstIndex, reader::hasEmptyId);
     }
     return true;
   }
@@ -338,6 +343,7 @@ final class InputPosition {
         layout.hasIdColumn() ? digest.computeIdsHash() : InputCursor.NO_IDS_HASH,
         keyDigests.getLabelPresenceHash(),
         layout.hasIdColumn() ? List.of() : columnDigests.listHashes(),
+        unusedDigest.computeHash(),
         new InputProgress(getEventCount(), token),
         epochStarts,
         false);
@@ -349,12 +355,14 @@ final class InputPosition {
         || (matchesValues(cursor)
             && matchesIdSpelling(cursor)
             && !keyDigests.lacksCurrentLabel()
-            && listChangedColumns(cursor).isEmpty());
+            && listChangedColumns(cursor).isEmpty()
+            && listUnverifiedKeyColumns(cursor).isEmpty());
   }
 
   /** Returns whether {@code cursor} is known to have the streams and ids of the taken events. */
   boolean matchesIds(InputCursor cursor) {
-    return keyDigests.matchesIds(cursor, matchesAddedFeatures(cursor));
+    return keyDigests.matchesIds(cursor, matchesAddedFeatures(cursor))
+        && listUnverifiedKeyColumns(cursor).isEmpty();
   }
 
   /** Returns whether the ids differ from those of {@code cursor} only as 007 does from 7. */
@@ -376,6 +384,13 @@ final class InputPosition {
   /** Returns the names of the unhashed columns that differ from those of {@code cursor}. */
   List<String> listChangedColumns(InputCursor cursor) {
     return columnDigests.listChangedNames(cursor.columnHashes());
+  }
+
+  /** Returns the names of {@link UnusedColumnDigest#listUnverifiedKeyColumns}. */
+  List<String> listUnverifiedKeyColumns(InputCursor cursor) {
+    return unusedDigest.listUnverifiedKeyColumns(cursor).stream()
+        .map(reader.getHeader().names()::get)
+        .toList();
   }
 
   boolean matchesIdSpelling(InputCursor cursor) {

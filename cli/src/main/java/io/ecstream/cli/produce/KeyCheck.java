@@ -1,9 +1,12 @@
 package io.ecstream.cli.produce;
 
+import io.ecstream.cli.csv.RowIdentity;
 import io.ecstream.cli.index.InputProgress;
 import io.ecstream.protocol.v1.EventColumns;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.List;
+import java.util.function.LongPredicate;
 
 /**
  * The steps of one run at which its keys are compared with other inputs, in their order. The
@@ -13,7 +16,12 @@ interface KeyCheck {
   KeyCheck NONE = new KeyCheck() {};
 
   /** Receives each row that the run skips because its own producer id has committed it. */
-  default void addCommittedRows(InputLayout layout, EventColumns events, long firstIndex)
+  default void addCommittedRows(
+      InputLayout layout,
+      EventColumns events,
+      List<RowIdentity> identities,
+      long firstIndex,
+      LongPredicate hasEmptyId)
       throws IOException, InterruptedException {}
 
   /** Called once the input is known to start with the committed rows. */

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +74,7 @@ final class OverlapCheck implements KeyCheck {
       InputRegistry registry,
       String inputName,
       CommittedState state,
+      InputLayout layout,
       Policy policy,
       boolean allowsUnindexedInputs,
       PrintWriter errors)
@@ -84,15 +86,30 @@ final class OverlapCheck implements KeyCheck {
     this.policy = policy;
     this.allowsUnindexedInputs = allowsUnindexedInputs;
     this.errors = errors;
-    boundaryCheck = new BoundaryCheck(registry, session, producerId, errors);
-    isIndexingPrefix = !session.isIndexed(producerId, progress);
+    boundaryCheck = new BoundaryCheck(registry, session, producerId, layout, errors);
+    // An earlier release marked an input without ids as indexed, and added none of its keys.
+    isIndexingPrefix =
+        !session.isIndexed(producerId, progress)
+            || (InputCursor.parseCursor(state).lacksIds() && !boundaryCheck.hasRecordedKeys());
     checkedEnd = isIndexingPrefix ? 0 : progress.rowCount();
   }
 
   @Override
-  public void addCommittedRows(InputLayout layout, EventColumns events, long firstIndex)
+  public void addCommittedRows(
+      InputLayout layout,
+      EventColumns events,
+      List<RowIdentity> identities,
+      long firstIndex,
+      LongPredicate hasEmptyId)
       throws IOException, InterruptedException {
-    addRows(layout, events, List.of(), firstIndex, _ -> 0);
+    if (layout.hasIdColumn()) {
+      int earlierCount = batch.size();
+      addRows(layout, events, List.of(), firstIndex, _ -> 0);
+      // The row index that stands for an empty id is no key: another input can have it as an id.
+      batch.subList(earlierCount, batch.size()).removeIf(row -> hasEmptyId.test(row.index()));
+    } else if (layout.getCurrentLayout().hasIdColumn()) {
+      addUnkeyedRows(layout, events, identities, firstIndex);
+    }
     if (batch.size() >= BATCH_ROW_COUNT) {
       flushCommittedRows();
     }
@@ -223,6 +240,39 @@ final class OverlapCheck implements KeyCheck {
       }
       checkedEnd = endIndex;
     }
+  }
+
+  /**
+   * Like {@link #addRows}, for committed rows that {@code layout} reads without ids. They get their
+   * keys under the current columns, and none if their id is empty.
+   */
+  private void addUnkeyedRows(
+      InputLayout layout, EventColumns events, List<RowIdentity> identities, long firstIndex) {
+    InputLayout current = layout.getCurrentLayout();
+    int layoutIndex = layout.getOtherLayouts().indexOf(current);
+    long[] hashes =
+        EventChecksums.hashEvents(
+            layout.selectOtherKeys(events, identities, layoutIndex, firstIndex));
+    EventView view = new EventView(events);
+    int columnsHash = current.hashKeyColumns();
+    for (int row = 0; row < identities.size(); row++) {
+      RowIdentity.KeyFields fields = identities.get(row).otherKeys().get(layoutIndex);
+      String id = fields.eventId();
+      if (id == null) {
+        continue;
+      }
+      EventKey key = EventKey.hashFields(fields.stream(), id, view.getLabel(row));
+      long index = firstIndex + row;
+      firstKey = index == 0 ? key.high() : firstKey;
+      lastKey = index >= rowCount ? key.high() : lastKey;
+      if (index >= checkedEnd) {
+        spellings = spellings.addId(id);
+        batch.add(
+            new Row(index, 0, key, hashes[row], new KeyForm(columnsHash, spellings), List.of()));
+      }
+    }
+    rowCount = Math.max(rowCount, firstIndex + identities.size());
+    checkedEnd = Math.max(checkedEnd, firstIndex + identities.size());
   }
 
   private void flushCommittedRows() throws IOException, InterruptedException {

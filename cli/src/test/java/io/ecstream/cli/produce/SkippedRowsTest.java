@@ -5,6 +5,7 @@ import static io.ecstream.cli.CommandResult.runSuccessfully;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.ecstream.cli.JavaProcess;
 import io.ecstream.cli.SmallCluster;
 import io.ecstream.cli.index.EventKey;
@@ -12,6 +13,7 @@ import io.ecstream.cli.index.IndexSession;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.Event;
 import io.ecstream.client.EventColumnsBuilder;
+import io.ecstream.client.Producer;
 import io.ecstream.client.ProducerInspector;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.launcher.ClientConfigs;
@@ -22,6 +24,7 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -306,16 +309,42 @@ class SkippedRowsTest {
   }
 
   @Test
-  @ExpectedFailure("rows that were sent without ids have no keys in the index")
   void repeatsNoRowThatWasSentBeforeTheJobNamedItsIdColumn() throws Exception {
     updateJob("t", "");
     Path input = writeFile("t_box,t T1,605 T2,6");
     runSuccessfully("produce", config, input);
     updateJob("t", "event_id: t_box");
+    assertThat(runForFailure("produce", config, SKIP, writeFile("t_box,t T2,6 T3,7")))
+        .contains("before the job named an id column");
     runSuccessfully("produce", config, input);
 
-    produceFromPipe(writeFile("t_box,t T2,6 T3,7"));
-    assertThat(listIdsAndLabels()).doesNotContain("T2:");
+    assertThat(produceFromPipe(writeFile("t_box,t T2,6 T3,7"))).isZero();
+    assertThat(listIdsAndLabels()).hasSize(3).doesNotContain("T2:").contains("T3:");
+  }
+
+  @Test
+  void indexesNoKeyOfACommittedRowWhoseAddedIdColumnIsEmpty() throws IOException {
+    updateJob("t3", "stream: t3_site");
+    Path input = writeFile("t3_site,t3 t3,625 t3,6");
+    runSuccessfully("produce", config, input);
+    runSuccessfully(
+        "produce", config, rewriteFile(input, "t3_site,event_id,t3 t3,,625 t3,,6 t3,50,7"));
+
+    runSuccessfully("produce", config, SKIP, writeFile("t3_site,event_id,t3 t3,1,8 t3,50,7"));
+    assertThat(listIdsAndLabels()).containsExactly("0:", "1:", "50:", "1:");
+  }
+
+  @Test
+  void indexesNoKeyOfACommittedRowWhoseNewIdIsEmpty() throws IOException {
+    updateJob("t2", "stream: t2_site");
+    Path input = writeFile("t2_site,t2_box,t2 t2,,615 t2,,6");
+    runSuccessfully("produce", config, input);
+    updateJob("t2", "stream: t2_site, event_id: t2_box");
+    runSuccessfully(
+        "produce", config, rewriteFile(input, "t2_site,t2_box,t2 t2,,615 t2,,6 t2,50,7"));
+
+    runSuccessfully("produce", config, SKIP, writeFile("t2_site,t2_box,t2 t2,1,8 t2,50,7"));
+    assertThat(listIdsAndLabels()).containsExactly("0:", "1:", "50:", "1:");
   }
 
   @Test
@@ -338,13 +367,64 @@ class SkippedRowsTest {
   }
 
   @Test
-  @ExpectedFailure("the cursor of an input with ids does not cover its unused columns")
-  void refusesNewIdsInAFileThatStartsWithAllEventsOfAnEarlierIdColumn() throws IOException {
+  void refusesNewIdsInAFileThatStartsWithAllEventsOfAnEarlierIdColumn() throws Exception {
     updateJob("w", "");
     runSuccessfully("produce", config, writeFile("event_id,w_scan,w 161,mon-8,5"));
     updateJob("w", "event_id: w_scan");
 
     runForFailure("produce", config, writeFile("event_id,w_scan,w 161,tue-8,5 162,tue-9,6"));
+    runForFailure("produce", config, SKIP, writeFile("event_id,w_scan,w 161,tue-8,5 162,tue-9,6"));
+    assertThat(produceFromPipe(writeFile("event_id,w_scan,w 161,tue-8,5 162,tue-9,6"))).isOne();
+    runSuccessfully(
+        "produce", config, writeFile("w_note,w,w_scan,event_id a,5,mon-8,161 b,6,mon-9,162"));
+    assertThat(listIdsAndLabels()).containsExactly("161:", "mon-9:");
+  }
+
+  @Test
+  void refusesNewStreamsInAFileThatStartsWithAllEventsOfAnEarlierStreamColumn() throws IOException {
+    updateJob("w2", "");
+    runSuccessfully("produce", config, writeFile("event_id,w2_day,w2 171,mon,5"));
+    updateJob("w2", "stream: w2_day");
+
+    assertThat(runForFailure("produce", config, writeFile("event_id,w2_day,w2 171,tue,5")))
+        .contains("column 'w2_day' a part of the key");
+  }
+
+  @Test
+  void resumesAfterAnUpdateOfTheIdColumnOnlyByNameIfTheCursorOmitsUnusedColumns() throws Exception {
+    updateJob("w3", "");
+    Path input = writeFile("event_id,w3_scan,w3 181,a,5");
+    runSuccessfully("produce", config, input);
+    String producerId =
+        runSuccessfully("produce", config, input)
+            .errors()
+            .replaceFirst("(?s).*Producer '([^']+)'.*", "$1");
+    try (Producer producer = cluster.openProducer(producerId)) {
+      byte[] cursor = producer.getCursor().toByteArray();
+      Arrays.fill(cursor, 19, 25, (byte) 0); // As an earlier release wrote unusedColumnsHash.
+      producer.commitCursor(ByteString.copyFrom(cursor));
+    }
+    runSuccessfully("produce", config, input);
+    updateJob("w3", "event_id: w3_scan");
+    rewriteFile(input, "event_id,w3_scan,w3 181,a,5 182,b,6");
+
+    assertThat(runForFailure("produce", config, input))
+        .contains("earlier release", "--skip-committed --producer-id " + producerId);
+    runSuccessfully("produce", config, SKIP, "--producer-id=" + producerId, input);
+    runSuccessfully(
+        "produce", config, rewriteFile(input, "event_id,w3_scan,w3 181,a,5 182,b,6 183,c,7"));
+    assertThat(listIdsAndLabels()).containsExactly("181:", "b:", "c:");
+  }
+
+  @Test
+  void resumesAFileWithIdsWhoseUnusedColumnHasChanged() throws IOException {
+    updateJob("w4", "");
+    Path input = writeFile("event_id,w4_status,w4 191,open,5");
+    runSuccessfully("produce", config, input);
+
+    runSuccessfully(
+        "produce", config, rewriteFile(input, "event_id,w4_status,w4 191,paid,5 192,open,6"));
+    assertThat(listIdsAndLabels()).containsExactly("191:", "192:");
   }
 
   /** Sends rows with the feature value 5, and indexes them as an earlier release did. */

@@ -1,0 +1,122 @@
+package io.ecstream.cli.produce;
+
+import io.ecstream.cli.csv.RowIdentity;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A running hash of the unused columns of an input with ids. A job update can make one of them the
+ * stream or id column, and equal events then do not show that two rows have the same key.
+ *
+ * <p>A cursor stores the sum of the columns' hashes, which depends on neither their names nor their
+ * order. An empty column has the hash 0.
+ */
+final class UnusedColumnDigest {
+  /** The hash of a cursor that does not cover the unused columns. */
+  static final long ABSENT_HASH = 0;
+
+  static final int HASH_BYTES = 6;
+
+  /** Every subset of this many columns is tried as the added ones. */
+  private static final int MAX_ADDED_COLUMN_COUNT = 12;
+
+  private final InputLayout layout;
+
+  /** Those that are unused under any layout of the input that has ids, ascending. */
+  private final int[] columns;
+
+  private final long[] hashes;
+
+  UnusedColumnDigest(InputLayout layout) {
+    this.layout = layout;
+    columns =
+        Stream.concat(Stream.of(layout), layout.getOtherLayouts().stream())
+            .filter(InputLayout::hasIdColumn)
+            .flatMapToInt(InputLayout::streamUnusedColumns)
+            .distinct()
+            .sorted()
+            .toArray();
+    hashes = new long[columns.length];
+  }
+
+  /** Returns the columns of {@link RowIdentity#textHashes}. */
+  int[] getColumns() {
+    return columns;
+  }
+
+  /** The first of {@code rows} has the event index {@code firstIndex}. */
+  void addRows(List<RowIdentity> rows, long firstIndex) {
+    for (int row = 0; row < rows.size(); row++) {
+      long[] values = rows.get(row).textHashes();
+      for (int index = 0; index < hashes.length; index++) {
+        if (values[index] != 0) {
+          hashes[index] =
+              EventChecksums.mixValue(
+                  EventChecksums.mixValue(hashes[index], firstIndex + row), values[index]);
+        }
+      }
+    }
+  }
+
+  long computeHash() {
+    return layout.hasIdColumn() ? encodeSum(sumHashes(layout)) : ABSENT_HASH;
+  }
+
+  /**
+   * Returns the current stream and id columns that were unused when {@code cursor} was written, and
+   * may have had other values then. There is none if the input has only gained unused columns.
+   */
+  List<Integer> listUnverifiedKeyColumns(InputCursor cursor) {
+    InputLayout sent = cursor.columns() == null ? layout : layout.findSentLayout(cursor);
+    if (!sent.hasIdColumn() || cursor.lacksIds()) {
+      return List.of(); // ColumnDigests compares an input without ids.
+    }
+    List<Integer> unusedColumns =
+        sent.streamUnusedColumns().filter(column -> getHash(column) != 0).boxed().toList();
+    List<Integer> keyColumns =
+        layout
+            .getCurrentLayout()
+            .streamKeyColumns()
+            .boxed()
+            .filter(unusedColumns::contains)
+            .toList();
+    long[] addedHashes =
+        Stream.concat(keyColumns.stream(), unusedColumns.reversed().stream())
+            .distinct()
+            .limit(MAX_ADDED_COLUMN_COUNT)
+            .mapToLong(this::getHash)
+            .toArray();
+    return keyColumns.isEmpty()
+            || matchesWithoutSubset(cursor.unusedColumnsHash(), sumHashes(sent), addedHashes)
+        ? List.of()
+        : keyColumns;
+  }
+
+  /** Returns whether {@code sum} minus any subset of {@code addedHashes} is {@code storedHash}. */
+  private static boolean matchesWithoutSubset(long storedHash, long sum, long[] addedHashes) {
+    for (int subset = 0; subset < (1 << addedHashes.length); subset++) {
+      long remainder = sum;
+      for (int index = 0; index < addedHashes.length; index++) {
+        remainder -= ((subset >> index) & 1) * addedHashes[index];
+      }
+      if (encodeSum(remainder) == storedHash) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private long sumHashes(InputLayout source) {
+    return source.streamUnusedColumns().mapToLong(this::getHash).sum();
+  }
+
+  private long getHash(int column) {
+    return hashes[Arrays.binarySearch(columns, column)];
+  }
+
+  /** The result has {@link #HASH_BYTES} bytes, and is never {@link #ABSENT_HASH}. */
+  private static long encodeSum(long sum) {
+    return (sum >>> (Long.SIZE - HASH_BYTES * Byte.SIZE)) | 1;
+  }
+}
