@@ -5,11 +5,13 @@ import io.ecstream.cli.csv.ResultFormat;
 import io.ecstream.client.AdminClient;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.ClientException;
+import io.ecstream.protocol.v1.FencedReader;
 import io.ecstream.protocol.v1.Subscription;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +27,9 @@ record AbandonedDirectory(
    * Call this after a run has failed, and has closed the directory. Returns a note for the user.
    *
    * @param owner null if the run has not found its subscription or shard
+   * @param fencedToken the run's reader token, if another reader has opened its shard
    */
-  Optional<String> finishHiddenFile(@Nullable OutputOwner owner, boolean isFenced)
+  Optional<String> finishHiddenFile(@Nullable OutputOwner owner, OptionalLong fencedToken)
       throws InterruptedException {
     if (!Files.exists(paths.file())) {
       return Optional.empty();
@@ -36,16 +39,23 @@ record AbandonedDirectory(
       if (current == null || (owner != null && !createOwner(current, shardIndex).equals(owner))) {
         return owner == null
             ? describeHiddenRows("its subscription does not exist")
-            : publishRows(owner, Long.MAX_VALUE);
+            : publishRows(owner, Long.MAX_VALUE, false);
       }
       if (current.getIsExpired()) {
-        return publishRows(createOwner(current, shardIndex), Long.MAX_VALUE);
+        return publishRows(createOwner(current, shardIndex), Long.MAX_VALUE, false);
       }
-      if (isFenced) {
-        return publishRows(createOwner(current, shardIndex), getLastCommit(current, shardIndex));
+      if (fencedToken.isPresent()) {
+        OptionalLong lastCommit = findFencedCommit(current, fencedToken.getAsLong());
+        return publishRows(
+            createOwner(current, shardIndex),
+            lastCommit.orElse(getLastCommit(current, shardIndex)),
+            lastCommit.isPresent());
       }
       if (current.getShardsCount() == 0) {
         return Optional.empty();
+      }
+      if (current.hasDivisionOffset()) {
+        return publishRows(createOwner(current, null), current.getDivisionOffset(), true);
       }
       // Each shard has started at the last commit of the undivided subscription.
       return publishRows(
@@ -53,13 +63,28 @@ record AbandonedDirectory(
           IntStream.range(0, current.getShardsCount())
               .mapToLong(index -> getLastCommit(current, index))
               .min()
-              .orElseThrow());
+              .orElseThrow(),
+          false);
     } catch (IOException | ClientException | IllegalArgumentException e) {
       return describeHiddenRows(String.valueOf(e.getMessage()));
     }
   }
 
-  private Optional<String> publishRows(OutputOwner owner, long maxOffset) throws IOException {
+  /**
+   * Returns empty if the cluster has not recorded the last commit of that reader, or evicted it.
+   */
+  private OptionalLong findFencedCommit(Subscription subscription, long readerToken) {
+    return shardIndex == null
+        ? OptionalLong.empty()
+        : subscription.getShards(shardIndex).getFencedReadersList().stream()
+            .filter(reader -> reader.getReaderToken() == readerToken)
+            .mapToLong(FencedReader::getCommittedOffset)
+            .findFirst();
+  }
+
+  /** {@code isExact} means that the next readers have started at {@code maxOffset}. */
+  private Optional<String> publishRows(OutputOwner owner, long maxOffset, boolean isExact)
+      throws IOException {
     try (OutputState state = OutputState.open(paths, owner)) {
       if (!state.hasRows()) {
         return Optional.empty();
@@ -73,7 +98,7 @@ record AbandonedDirectory(
                 .formatted(
                     paths.getDirectory(),
                     endOffset,
-                    endOffset > recordedOffset
+                    !isExact && endOffset > recordedOffset
                         ? " Another reader can repeat those from offset %d on."
                             .formatted(recordedOffset)
                         : ""));

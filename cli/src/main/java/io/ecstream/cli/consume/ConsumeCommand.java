@@ -18,6 +18,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -80,16 +81,19 @@ public final class ConsumeCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     String name = subscriptionOptions.getName();
     Integer shardIndex = subscriptionOptions.getShardIndex();
-    OutputOwner owner = null;
+    SubscriptionClient client = null;
     try {
-      SubscriptionClient client = new SubscriptionClient(config, name, shardIndex);
-      owner = client.getOwner();
+      client = new SubscriptionClient(config, name, shardIndex);
       new Run(client, progress, waits).copyToOutput();
     } catch (IOException | ClientException | IllegalArgumentException e) {
       Path directory = outputOptions.getDirectory();
       if (directory != null && !(e instanceof UnknownOutcomeException)) {
         new AbandonedDirectory(OutputPaths.forDirectory(directory), config, name, shardIndex)
-            .finishHiddenFile(owner, e.getCause() instanceof SubscriberFencedException)
+            .finishHiddenFile(
+                client == null ? null : client.getOwner(),
+                client != null && e.getCause() instanceof SubscriberFencedException
+                    ? OptionalLong.of(client.getReaderToken())
+                    : OptionalLong.empty())
             .ifPresent(getErrors()::println);
       }
       throw e;

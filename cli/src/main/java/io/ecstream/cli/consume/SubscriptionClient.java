@@ -58,6 +58,11 @@ final class SubscriptionClient {
         shardIndex);
   }
 
+  /** Returns 0 unless this client has opened a shard. */
+  long getReaderToken() {
+    return part == null ? 0 : part.readerToken();
+  }
+
   /** Opens the subscription at its current position, for an output without earlier rows. */
   Reader openReader() throws InterruptedException {
     return retryAfterTimeouts(

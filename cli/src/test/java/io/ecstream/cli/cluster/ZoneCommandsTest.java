@@ -97,6 +97,32 @@ class ZoneCommandsTest {
   }
 
   @Test
+  void aNodeExitsWithAFileFromBeforeACorrectionAndAChangeOfItsHostName() throws Exception {
+    runner.runSuccessfully("cluster start cluster --job job.yaml --code 1+0 --zones 3");
+    Path file = openCluster().getConfigFile();
+    String outdated = Files.readString(file);
+    ClusterConfig config = openCluster().getConfig();
+    ClusterConfigFile.rewriteFile(
+        config.withNodes(
+            config.nodes().stream()
+                .map(node -> node.id().equals("source-1") ? node.withZone("zone-2") : node)
+                .toList()),
+        file);
+    runner.runSuccessfully("cluster resize cluster --record-zones");
+    String address = config.getNode("source-1").address();
+    Files.writeString(
+        file, Files.readString(file).replace(address, address.replace("127.0.0.1", "localhost")));
+    openCluster().killNodes(List.of("source-1"));
+    runner.runSuccessfully("cluster start cluster");
+
+    openCluster().killNodes(List.of("source-1"));
+    Files.writeString(file, outdated);
+
+    assertThat(runner.runExpectingFailure("cluster start cluster"))
+        .contains("source-1 in 'zone-2'", "--record-zones");
+  }
+
+  @Test
   void initPlacesTheNodesInTheNamedZones() throws Exception {
     runner.runSuccessfully(
         "cluster init hosts --job job.yaml --no-tls --zone a=a1,a2 --zone b=b1 --zone c=c1 --source-hosts a2,b1");

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.ecstream.cli.CommandResult;
 import io.ecstream.cli.JavaProcess;
 import io.ecstream.cli.Main;
 import io.ecstream.cli.ProgressReporter;
@@ -22,6 +23,7 @@ import io.ecstream.client.Subscriber;
 import io.ecstream.config.NodeRole;
 import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.launcher.LocalCluster;
+import io.ecstream.testing.ExpectedFailure;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -33,10 +35,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -422,6 +426,100 @@ class ConsumeCommandTest {
 
     assertOffsets(readFinishedRows(output).stream(), firstOffset, firstOffset + ROW_COUNT);
     assertThat(OutputPaths.forDirectory(output).file()).doesNotExist();
+  }
+
+  @Test
+  void publishesNoUncommittedRowOfAKilledRunAfterADivision() throws Exception {
+    String name = "killed-divided";
+    runSuccessfully("subscription", "create", config, "--at-end", name);
+    Path output = directory.resolve("output");
+    writeUncommittedRows(output, name, null);
+    runSuccessfully("subscription", "divide", config, "--shards=1", name);
+    assertRows(consumeShard(name), firstOffset + ROW_COUNT);
+
+    assertThat(
+            runForFailure(
+                "consume", config, "--subscription=" + name, "--output-directory=" + output))
+        .doesNotContain("can repeat");
+
+    assertOffsets(readFinishedRows(output).stream(), firstOffset, firstOffset + ROW_COUNT);
+  }
+
+  @Test
+  void publishesNoUncommittedRowOfAFencedRun() throws Exception {
+    String name = "paused-fenced";
+    runSuccessfully("subscription", "create", config, "--at-end", "--shards=1", name);
+    Path output = directory.resolve("output");
+    SubscriptionClient client = writeUncommittedRows(output, name, 0);
+    assertRows(consumeShard(name), firstOffset + ROW_COUNT);
+
+    // A paused run continues with this once its commit has failed.
+    new AbandonedDirectory(OutputPaths.forDirectory(output), createClientConfig(), name, 0)
+        .finishHiddenFile(client.getOwner(), OptionalLong.of(client.getReaderToken()));
+
+    assertOffsets(readFinishedRows(output).stream(), firstOffset, firstOffset + ROW_COUNT);
+  }
+
+  @Test
+  @ExpectedFailure("the state of an output does not record the reader token of its last run")
+  void publishesNoUncommittedRowOfAKilledRunAfterAnotherReaderHasReadItsShard() throws Exception {
+    String name = "killed-fenced";
+    runSuccessfully("subscription", "create", config, "--at-end", "--shards=1", name);
+    Path output = directory.resolve("output");
+    writeUncommittedRows(output, name, 0);
+    consumeShard(name);
+
+    CommandResult.runCommand(
+        "consume",
+        config,
+        "--subscription=" + name,
+        "--shard=0",
+        "--until-end",
+        "--output-directory=" + output);
+
+    assertOffsets(readFinishedRows(output).stream(), firstOffset, firstOffset + ROW_COUNT);
+  }
+
+  /**
+   * Leaves {@code output} as a run does that stops between a sync and its commit: with {@link
+   * #ROW_COUNT} committed rows, and as many uncommitted ones. Returns the client of that run.
+   */
+  private SubscriptionClient writeUncommittedRows(
+      Path output, String name, @Nullable Integer shardIndex) throws Exception {
+    produceEvents();
+    produceEvents();
+    List<String> rows =
+        runSuccessfully("consume", config, "--until-end").output().lines().skip(1).toList();
+    SubscriptionClient client = new SubscriptionClient(createClientConfig(), name, shardIndex);
+    OutputPaths paths = OutputPaths.forDirectory(output);
+    paths.createDirectory();
+    try (OutputState state = OutputState.open(paths, client.getOwner());
+        ResultDirectory files =
+            new ResultDirectory(
+                state,
+                ResultFormat.DEFAULT,
+                new ResultDirectory.RotationLimits(Long.MAX_VALUE, Duration.ofHours(1)));
+        SubscriptionClient.Reader reader = client.openReader(state)) {
+      files.continueSubscription(reader.subscription());
+      long endOffset = firstOffset + rows.size();
+      while (reader.subscriber().getNextOffset() < endOffset) {
+        reader.subscriber().poll(Duration.ofSeconds(1));
+      }
+      byte[] content = (String.join("\n", rows) + "\n").getBytes(UTF_8);
+      files.writeRows(content, endOffset, reader.subscriber().getHistoryToken());
+      files.confirmDelivery();
+      reader.subscriber().commit(firstOffset + ROW_COUNT);
+    }
+    return client;
+  }
+
+  private String consumeShard(String name) {
+    return runSuccessfully("consume", config, "--subscription=" + name, "--shard=0", "--until-end")
+        .output();
+  }
+
+  private static ClientConfig createClientConfig() {
+    return ClientConfigs.create(cluster.getCluster().getConfig());
   }
 
   @Test

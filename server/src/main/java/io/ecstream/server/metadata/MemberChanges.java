@@ -51,6 +51,9 @@ final class MemberChanges {
     members.updateMembership(
         builder -> {
           labels.ifPresent(zones -> zones.applyZones(builder));
+          if (state.getClusterVersion() >= ClusterVersion.V7) {
+            labels.ifPresent(zones -> zones.recordFormerHost(builder));
+          }
           for (Member fileMember : fileMembers) {
             for (Member.Builder listed : builder.getMembersBuilderList()) {
               if (listed.getId().equals(fileMember.getId())) {
@@ -222,6 +225,7 @@ final class MemberChanges {
                 .clearMembers()
                 .addAllMembers(remaining)
                 .addRemovedIds(nodeId)
+                .removeFormerHosts(nodeId)
                 .removeCopyEndOffsets(nodeId));
     state.getSessions().closeSession(nodeId);
     state.getTables().recordRemoval(nodeId);

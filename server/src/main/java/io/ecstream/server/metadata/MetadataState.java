@@ -441,9 +441,11 @@ public final class MetadataState {
               limits,
               order.getCheckpoint().getNextOffset());
       case SKIP_RESULTS -> subscriptions.skipResults(command.getSkipResults(), sinkPairs);
-      case OPEN_SHARDS -> subscriptions.openShards(command.getOpenShards(), limits);
+      case OPEN_SHARDS ->
+          subscriptions.openShards(command.getOpenShards(), limits, getClusterVersion());
       case DIVIDE_SUBSCRIPTION ->
-          subscriptions.divideSubscription(command.getDivideSubscription(), limits);
+          subscriptions.divideSubscription(
+              command.getDivideSubscription(), limits, getClusterVersion());
       case DELETE_SUBSCRIPTION -> subscriptions.deleteSubscription(command.getDeleteSubscription());
       case IMPORT_MODEL ->
           changes.changeModel(

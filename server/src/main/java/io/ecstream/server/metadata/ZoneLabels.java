@@ -3,6 +3,7 @@ package io.ecstream.server.metadata;
 import io.ecstream.config.Members;
 import io.ecstream.config.ZoneRules;
 import io.ecstream.protocol.v1.Member;
+import io.ecstream.server.wire.FormerHosts;
 import io.ecstream.server.wire.Membership;
 import java.util.List;
 import java.util.Map;
@@ -20,11 +21,14 @@ import java.util.stream.Stream;
  *       only renames zones, or gives members their first one.
  *   <li>With another grouping of the members on their recorded hosts, the member must not start.
  *   <li>A member on another host takes its zone from its file, so that file must have the recorded
- *       names.
+ *       names. From cluster version 7 on, that excludes a host that the member has had: its file
+ *       may precede a correction, so it must have the member's recorded zone.
  *   <li>Any other file changes no zone.
  * </ul>
  */
 final class ZoneLabels {
+  private static final int MAX_FORMER_HOST_COUNT = 32;
+
   private final Membership membership;
   private final Member startingMember;
   private final Map<String, Member> fileMembersById;
@@ -68,6 +72,25 @@ final class ZoneLabels {
     }
   }
 
+  /** Adds the host that the starting member leaves, if any, to its former hosts. */
+  void recordFormerHost(Membership.Builder builder) {
+    String host = Members.getHost(startingMember);
+    if (hasMoved() && !mayBeFormerHost(host)) {
+      builder.putFormerHosts(
+          startingMember.getId(), getFormerHosts().toBuilder().addHosts(host).build());
+    }
+  }
+
+  private boolean mayBeFormerHost(String host) {
+    List<String> hosts = getFormerHosts().getHostsList();
+    return hosts.size() >= MAX_FORMER_HOST_COUNT || hosts.contains(host);
+  }
+
+  private FormerHosts getFormerHosts() {
+    return membership.getFormerHostsOrDefault(
+        startingMember.getId(), FormerHosts.getDefaultInstance());
+  }
+
   private boolean recordsAllZones() {
     if (!streamMembers().allMatch(this::hasFileZone)) {
       return false;
@@ -81,6 +104,8 @@ final class ZoneLabels {
 
   private boolean takesOwnZone() {
     return hasMoved()
+        && (hasRecordedZone(startingMember)
+            || !mayBeFormerHost(Members.getHost(getFileMember(startingMember))))
         && streamMembers().filter(this::isOnRecordedHost).allMatch(this::hasRecordedZone);
   }
 

@@ -18,6 +18,7 @@ import io.ecstream.server.wire.CommandList;
 import io.ecstream.server.wire.CommitRecord;
 import io.ecstream.server.wire.MemberReport;
 import io.ecstream.server.wire.Membership;
+import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.OpenSession;
 import io.ecstream.server.wire.Proposal;
 import io.ecstream.server.wire.RecordReference;
@@ -35,6 +36,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each node is on the host that the last character of its id names. */
 class MemberChangesTest {
@@ -288,20 +290,81 @@ class MemberChangesTest {
     assertThat(getMembership().getMembersList()).isEqualTo(moved);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void anOutdatedFileWithOtherHostNamesChangesNoZone(int renamedHostCount) {
+    List<Member> outdated = new ArrayList<>(labelMembers(MEMBERS));
+    for (int index = 0; index < renamedHostCount; index++) {
+      Member member = outdated.get(index);
+      outdated.set(index, member.toBuilder().setAddress("ip-" + member.getAddress()).build());
+    }
+    outdated.set(0, outdated.getFirst().toBuilder().setZone("zone-d").build());
+    outdated.forEach(member -> tryOpenSession(member.getId(), outdated, ClusterVersion.V7));
+    assertThat(getMembership().getMembersList()).isEqualTo(outdated);
+    List<Member> corrected = new ArrayList<>(labelMembers(MEMBERS));
+    corrected.set(0, corrected.getFirst().toBuilder().setZone("zone-c").build());
+    assertThat(applyCommand("sink-a", createZoneRequest(corrected))).isEqualTo(Outcome.APPLIED);
+    corrected.forEach(member -> tryOpenSession(member.getId(), corrected, ClusterVersion.V7));
+    driver.restoreFromSnapshot();
+
+    assertThat(tryOpenSession("source-a", outdated, ClusterVersion.V7)).isFalse();
+
+    assertThat(getMembership().getMembersList()).isEqualTo(corrected);
+    assertThat(driver.state.getSession("source-a").getRefusal()).contains("--record-zones");
+  }
+
   @Test
-  @ExpectedFailure("another name of the same machine counts as a move")
-  void anOutdatedFileWithOtherHostNamesChangesNoZone() {
+  void aMemberReturnsToAFormerHostWithItsRecordedZone() {
+    List<Member> original = labelMembers(MEMBERS);
+    original.forEach(member -> tryOpenSession(member.getId(), original, ClusterVersion.V7));
+    assertThat(tryOpenSession("source-a", moveFirstMember(original), ClusterVersion.V7)).isTrue();
+    assertThat(tryOpenSession("source-a", original, ClusterVersion.V7)).isTrue();
+    List<Member> moved = new ArrayList<>(original);
+    moved.set(0, moved.getFirst().toBuilder().setAddress("third:1").setZone("zone-c").build());
+    assertThat(tryOpenSession("source-a", moved, ClusterVersion.V7)).isTrue();
+    assertThat(getMembership().getMembersList()).isEqualTo(moved);
+
+    assertThat(tryOpenSession("source-a", original, ClusterVersion.V7)).isFalse();
+    assertThat(applyCommand("sink-a", createZoneRequest(original))).isEqualTo(Outcome.APPLIED);
+    assertThat(tryOpenSession("source-a", original, ClusterVersion.V7)).isTrue();
+    assertThat(getMembership().getMembersList()).isEqualTo(original);
+  }
+
+  @Test
+  @ExpectedFailure("the log does not record the zone of a former host")
+  void anOutdatedFileStartsNoMemberThatHasMovedIntoItsWrongZone() {
+    List<Member> outdated = labelMembers(MEMBERS);
+    outdated.forEach(member -> tryOpenSession(member.getId(), outdated, ClusterVersion.V7));
+    List<Member> corrected = new ArrayList<>(outdated);
+    corrected.set(0, corrected.getFirst().toBuilder().setZone("zone-c").build());
+    applyCommand("sink-a", createZoneRequest(corrected));
+    tryOpenSession("source-a", moveFirstMember(outdated), ClusterVersion.V7);
+
+    assertThat(tryOpenSession("source-a", outdated, ClusterVersion.V7)).isFalse();
+  }
+
+  @Test
+  void recordsNoFormerHostBeforeVersion7() {
     openLabelledCluster(MEMBERS);
-    List<Member> outdated = new ArrayList<>();
-    labelMembers(MEMBERS)
-        .forEach(
-            member ->
-                outdated.add(member.toBuilder().setAddress("ip-" + member.getAddress()).build()));
-    outdated.set(0, outdated.getFirst().toBuilder().setZone("zone-c").build());
 
-    tryOpenSession("source-a", outdated, ClusterVersion.V6);
+    tryOpenSession("source-a", moveFirstMember(labelMembers(MEMBERS)), ClusterVersion.V6);
 
-    assertThat(getMembership().getMembers(0).getZone()).isEqualTo("zone-a");
+    assertThat(getMembership().getFormerHostsMap()).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("nothing shows that the file is newer than the restored log")
+  void startsWithCorrectedZonesAfterTheRestoreOfAnEarlierBackup() {
+    List<Member> original = labelMembers(MEMBERS);
+    original.forEach(member -> tryOpenSession(member.getId(), original, ClusterVersion.V7));
+    MetadataSnapshot backup = driver.state.toSnapshot();
+    List<Member> corrected = new ArrayList<>(original);
+    corrected.set(0, corrected.getFirst().toBuilder().setZone("zone-c").build());
+    applyCommand("sink-a", createZoneRequest(corrected));
+
+    driver.state = MetadataState.fromSnapshot(backup);
+
+    assertThat(tryOpenSession("sink-a", corrected, ClusterVersion.V7)).isTrue();
   }
 
   @Test

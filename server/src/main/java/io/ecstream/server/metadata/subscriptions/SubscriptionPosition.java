@@ -1,9 +1,12 @@
 package io.ecstream.server.metadata.subscriptions;
 
+import io.ecstream.protocol.v1.FencedReader;
 import io.ecstream.protocol.v1.Shard;
 import io.ecstream.server.metadata.members.SinkPairTable;
 import io.ecstream.server.wire.SkipMarks;
 import io.ecstream.server.wire.SkipResults;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 public final class SubscriptionPosition {
   /** Identifies a position among those of all subscriptions. Without shards, the index is 0. */
   public record Key(String name, int shardIndex) {}
+
+  private static final int MAX_FENCED_READER_COUNT = 8;
 
   private final Key key;
   private final @Nullable SubscriptionFilter filter;
@@ -26,6 +31,9 @@ public final class SubscriptionPosition {
 
   private long readerToken;
 
+  /** Oldest first. */
+  private final List<FencedReader> fencedReaders;
+
   SubscriptionPosition(
       Key key, @Nullable SubscriptionFilter filter, Shard stored, SkipMarks marks) {
     this.key = key;
@@ -33,6 +41,7 @@ public final class SubscriptionPosition {
     position = stored.getPosition();
     committedOffset = position - stored.getSkippedCount();
     readerToken = stored.getReaderToken();
+    fencedReaders = new ArrayList<>(stored.getFencedReadersList());
     skipMarks.putAll(marks.getEndOffsetsMap());
   }
 
@@ -75,6 +84,21 @@ public final class SubscriptionPosition {
     return readerToken;
   }
 
+  /** Records the last commit of the current reader, unless it is that of {@code nextToken}. */
+  void recordFencing(long nextToken) {
+    if (readerToken == 0 || readerToken == nextToken) {
+      return;
+    }
+    if (fencedReaders.size() >= MAX_FENCED_READER_COUNT) {
+      fencedReaders.removeFirst();
+    }
+    fencedReaders.add(
+        FencedReader.newBuilder()
+            .setReaderToken(readerToken)
+            .setCommittedOffset(committedOffset)
+            .build());
+  }
+
   void setReaderToken(long token) {
     readerToken = token;
   }
@@ -107,6 +131,7 @@ public final class SubscriptionPosition {
         .setPosition(position)
         .setSkippedCount(getSkippedCount())
         .setReaderToken(readerToken)
+        .addAllFencedReaders(fencedReaders)
         .build();
   }
 

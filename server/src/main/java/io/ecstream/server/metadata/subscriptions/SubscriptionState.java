@@ -11,6 +11,7 @@ import io.grpc.Status;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ public final class SubscriptionState {
   private final long maxLag;
   private final long creationToken;
   private final int shardCount;
+  private final OptionalLong divisionOffset;
 
   /** One for each shard, or one if there are no shards. */
   private final List<SubscriptionPosition> positions;
@@ -36,6 +38,10 @@ public final class SubscriptionState {
     maxLag = stored.getMaxLag();
     creationToken = stored.getCreationToken();
     shardCount = stored.getShardsCount();
+    divisionOffset =
+        stored.hasDivisionOffset()
+            ? OptionalLong.of(stored.getDivisionOffset())
+            : OptionalLong.empty();
     isExpired = stored.getIsExpired();
     positions =
         IntStream.range(0, Math.max(1, shardCount))
@@ -55,9 +61,12 @@ public final class SubscriptionState {
   }
 
   /** Returns a copy of this subscription without shards, with each new shard at its position. */
-  SubscriptionState divideIntoShards(int count) {
+  SubscriptionState divideIntoShards(int count, boolean recordsOffset) {
     Subscription.Builder divided =
         toBuilder().addAllShards(Collections.nCopies(count, positions.getFirst().toShard()));
+    if (recordsOffset) {
+      divided.setDivisionOffset(positions.getFirst().getCommittedOffset());
+    }
     return new SubscriptionState(divided.build(), SkipMarks.getDefaultInstance());
   }
 
@@ -193,6 +202,7 @@ public final class SubscriptionState {
     if (shardCount > 0) {
       positions.forEach(position -> builder.addShards(position.toShard()));
     }
+    divisionOffset.ifPresent(builder::setDivisionOffset);
     return filter == null ? builder : builder.setFilter(filter.getMessage());
   }
 

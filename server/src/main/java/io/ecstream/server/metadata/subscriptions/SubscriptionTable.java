@@ -18,6 +18,7 @@ import io.ecstream.server.metadata.command.Outcome;
 import io.ecstream.server.metadata.command.PermanentTokens;
 import io.ecstream.server.metadata.command.RecentTokens;
 import io.ecstream.server.metadata.members.SinkPairTable;
+import io.ecstream.server.runtime.ClusterVersion;
 import io.ecstream.server.wire.MetadataLimits;
 import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.OpenShards;
@@ -228,7 +229,7 @@ public final class SubscriptionTable {
         lacksClientMinCount && !hasPermanentToken && !permanentTokens.tryRecordToken(token, limits);
     SubscriptionState requested =
         new SubscriptionState(fields.build(), SkipMarks.getDefaultInstance())
-            .divideIntoShards(request.getShardCount());
+            .divideIntoShards(request.getShardCount(), /* recordsOffset= */ false);
     SubscriptionState existing = subscriptions.get(request.getName());
     if (existing != null) {
       return compareOptions(existing, requested);
@@ -315,7 +316,7 @@ public final class SubscriptionTable {
     return new Outcome.Answered(response.setLag(getEndOffset() - response.getPosition()).build());
   }
 
-  public Outcome openShards(OpenShards command, MetadataLimits limits) {
+  public Outcome openShards(OpenShards command, MetadataLimits limits, int clusterVersion) {
     OpenShardsRequest request = command.getRequest();
     String name = request.getSubscription();
     Status status =
@@ -339,12 +340,18 @@ public final class SubscriptionTable {
       if (readerTokens.recordAttempt(token, limits.getMaxRecentTokens())) {
         return new Outcome.Failed(otherReader);
       }
-      subscription.selectPositions(shardIndexes).forEach(shard -> shard.setReaderToken(token));
+      for (SubscriptionPosition shard : subscription.selectPositions(shardIndexes)) {
+        if (clusterVersion >= ClusterVersion.V7) {
+          shard.recordFencing(token);
+        }
+        shard.setReaderToken(token);
+      }
     }
     return new Outcome.Answered(describeSubscription(subscription).build());
   }
 
-  public Outcome divideSubscription(DivideSubscriptionRequest request, MetadataLimits limits) {
+  public Outcome divideSubscription(
+      DivideSubscriptionRequest request, MetadataLimits limits, int clusterVersion) {
     String name = request.getSubscription();
     Status status =
         isReplaced(name, request.getExpectedCreationToken())
@@ -354,7 +361,9 @@ public final class SubscriptionTable {
       return new Outcome.Failed(status);
     }
     if (getSubscription(name).getShardCount() == 0) {
-      SubscriptionState divided = getSubscription(name).divideIntoShards(request.getShardCount());
+      SubscriptionState divided =
+          getSubscription(name)
+              .divideIntoShards(request.getShardCount(), clusterVersion >= ClusterVersion.V7);
       Optional<String> excess = findExceededLimit(divided, limits);
       if (excess.isPresent()) {
         return LimitSets.createRefusal(

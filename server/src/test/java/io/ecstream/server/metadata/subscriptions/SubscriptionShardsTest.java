@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ecstream.protocol.v1.CommitPositionRequest;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
 import io.ecstream.protocol.v1.DivideSubscriptionRequest;
+import io.ecstream.protocol.v1.FencedReader;
 import io.ecstream.protocol.v1.OpenShardsRequest;
 import io.ecstream.protocol.v1.Shard;
 import io.ecstream.protocol.v1.StreamFilter;
@@ -16,6 +17,7 @@ import io.ecstream.server.metadata.MetadataDriver;
 import io.ecstream.server.metadata.command.LimitSets;
 import io.ecstream.server.metadata.command.Outcome;
 import io.ecstream.server.metadata.members.SinkPairTable;
+import io.ecstream.server.runtime.ClusterVersion;
 import io.ecstream.server.wire.Command;
 import io.ecstream.server.wire.MetadataLimits;
 import io.ecstream.server.wire.MetadataSnapshot;
@@ -25,11 +27,14 @@ import io.grpc.Status.Code;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class SubscriptionShardsTest {
   private static final String NAME = "orders";
 
   private MetadataLimits limits = LimitSets.createCurrent(1 << 30);
+  private int clusterVersion = ClusterVersion.V7;
   private SubscriptionTable table = new SubscriptionTable(MetadataSnapshot.getDefaultInstance());
 
   @Test
@@ -53,6 +58,40 @@ final class SubscriptionShardsTest {
     assertThat(table.resolveOffset(createReader(0, 2), 0)).isEqualTo(40);
     assertThat(checkReadable(createReader(7, 0), 0)).isEqualTo(Code.OUT_OF_RANGE);
     assertThat(checkReadable(createReader(0, 0, 2), 0)).isEqualTo(Code.OUT_OF_RANGE);
+  }
+
+  @Test
+  void recordsTheLastCommitsOfTheLast8FencedReaders() {
+    createWithResults(createRequest(2));
+    for (long token = 1; token <= 10; token++) {
+      openShards(token, 0);
+      commitPosition(5 * token, token, 0);
+    }
+    restoreSnapshot();
+
+    assertThat(describeSubscription().getShards(0).getFencedReadersList())
+        .allMatch(reader -> reader.getCommittedOffset() == 5 * reader.getReaderToken())
+        .map(FencedReader::getReaderToken)
+        .containsExactly(2L, 3L, 4L, 5L, 6L, 7L, 8L, 9L);
+    assertThat(describeSubscription().hasDivisionOffset()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {ClusterVersion.V6, ClusterVersion.V7})
+  void recordsDivisionsAndFencesOnlyFromVersion7(int version) {
+    clusterVersion = version;
+    createWithResults(createRequest(0));
+    commitPosition(10, 0);
+    divideSubscription(1, describeSubscription().getCreationToken());
+    openShards(7, 0);
+    commitPosition(20, 7, 0);
+    openShards(8, 0);
+    restoreSnapshot();
+
+    Subscription divided = describeSubscription();
+    assertThat(divided.getDivisionOffset()).isEqualTo(version == ClusterVersion.V7 ? 10 : 0);
+    assertThat(divided.getShards(0).getFencedReadersCount())
+        .isEqualTo(version == ClusterVersion.V7 ? 1 : 0);
   }
 
   @Test
@@ -107,13 +146,17 @@ final class SubscriptionShardsTest {
   void aDelayedOpeningFencesNoLaterReader() {
     createWithResults(createRequest(2));
     OpenShards delayed = createOpening(7, 1);
-    getResponse(table.openShards(delayed, limits), Subscription.class);
-    getResponse(table.openShards(delayed, limits), Subscription.class);
+    getResponse(table.openShards(delayed, limits, clusterVersion), Subscription.class);
+    getResponse(table.openShards(delayed, limits, clusterVersion), Subscription.class);
     openShards(8, 1);
     restoreSnapshot();
 
-    assertFailure(table.openShards(delayed, limits), Code.ABORTED, "another reader");
-    assertFailure(table.openShards(createOpening(7, 1), limits), Code.ALREADY_EXISTS, "shard 1");
+    assertFailure(
+        table.openShards(delayed, limits, clusterVersion), Code.ABORTED, "another reader");
+    assertFailure(
+        table.openShards(createOpening(7, 1), limits, clusterVersion),
+        Code.ALREADY_EXISTS,
+        "shard 1");
     getResponse(commitPosition(9, 8, 1), Subscription.class);
   }
 
@@ -215,7 +258,8 @@ final class SubscriptionShardsTest {
             .setShardCount(shardCount)
             .setExpectedCreationToken(creationToken)
             .build(),
-        limits);
+        limits,
+        clusterVersion);
   }
 
   private OpenShards createOpening(long readerToken, Integer... shardIndexes) {
@@ -232,7 +276,8 @@ final class SubscriptionShardsTest {
 
   private void openShards(long readerToken, Integer... shardIndexes) {
     getResponse(
-        table.openShards(createOpening(readerToken, shardIndexes), limits), Subscription.class);
+        table.openShards(createOpening(readerToken, shardIndexes), limits, clusterVersion),
+        Subscription.class);
   }
 
   private SubscriptionReader createReader(long readerToken, Integer... shardIndexes) {
