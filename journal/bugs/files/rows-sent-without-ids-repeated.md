@@ -3,7 +3,8 @@
 - **Found by:** an independent model tester.
 - **Symptom:** After a job update named an id column, a file that overlapped an input from before it was sent whole, even after `produce` had run on that input again.
 - **Cause:** An input without ids was recorded nowhere, so it did not count as missing from the index. A later run read it under its earlier columns, found no keys, and marked it as indexed.
-- **Fix:** `UnkeyedInputRecorder` enters such an input in the boundary pages. It counts as not indexed for a file that has an id column now and had none under that input's column names, so `--skip-committed` refuses. A run on the input indexes its rows under the current columns.
+- **Fix:** `UnkeyedInputRecorder` enters such an input in the boundary pages. It counts as not indexed for a file that has its features, has an id column now, and had none under that input's column names, so `--skip-committed` refuses. A run on the input indexes its rows under the current columns.
 - **Test:** `SkippedRowsTest.repeatsNoRowThatWasSentBeforeTheJobNamedItsIdColumn`, with real nodes.
 - **Cost:** The first run of an input without ids reads the pages and updates one. Inputs that an earlier release sent are unknown until `produce` runs on them again. Without `--skip-committed`, the input is only named, like any other that the index lacks.
+- **Failed attempt:** Without the condition on the features, inputs of unrelated jobs caused refusals.
 - **Rejected:** Listing the producer ids, which needs the administrator's certificate.

@@ -75,8 +75,7 @@ final class BoundaryCheck {
               }
               if (boundaries.isUnkeyed()) {
                 // Its rows may have had this input's id column before a job update named it.
-                if (layout.getCurrentLayout().hasIdColumn()
-                    && layout.lacksIdColumnUnder(boundaries.firstHash())) {
+                if (boundaries.mayOverlap(layout)) {
                   otherIds.add(inputId);
                 }
               } else {

@@ -33,9 +33,16 @@ final class BoundaryPages {
       long lastHash,
       boolean hasKeyHashes,
       @Nullable InputProgress finalProgress) {
-    /** Returns the entry of an input without ids, which was read with these column names. */
-    static Boundaries createUnkeyed(int namesHash) {
-      return new Boundaries(0, namesHash, 0, true, null);
+    /** Returns the entry of an input without ids, which was read with {@code layout}. */
+    static Boundaries createUnkeyed(InputLayout layout) {
+      return new Boundaries(0, layout.hashColumnNames(), layout.epochs.getFirst(), true, null);
+    }
+
+    /** For an unkeyed entry: whether a file with ids has the columns with which it was sent. */
+    boolean mayOverlap(InputLayout layout) {
+      return layout.getCurrentLayout().hasIdColumn()
+          && layout.lacksIdColumnUnder(firstHash)
+          && layout.epochs.contains((int) lastHash);
     }
 
     boolean isUnkeyed() {

@@ -17,7 +17,7 @@ record UnkeyedInputRecorder(
     try {
       BoundaryPages pages = new BoundaryPages(registry);
       if (!pages.getBoundariesByProducer().containsKey(producerId)) {
-        pages.commitBoundaries(producerId, Boundaries.createUnkeyed(layout.hashColumnNames()));
+        pages.commitBoundaries(producerId, Boundaries.createUnkeyed(layout));
       }
     } catch (ClientException e) {
       Status.Code code = Status.fromThrowable(e).getCode();
