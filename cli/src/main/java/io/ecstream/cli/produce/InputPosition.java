@@ -35,7 +35,8 @@ final class InputPosition {
   }
 
   @SuppressWarnings("ArrayRecordComponent")
-  private record Block(EventColumns events, long[] lines, List<RowIdentity> identities) {}
+  private record Block(
+      EventColumns events, long[] lines, List<RowIdentity> identities, long[] textHashes) {}
 
   /** The events of a file up to this size are parsed only once. */
   private static final long MAX_READ_AHEAD_BYTES =
@@ -63,6 +64,7 @@ final class InputPosition {
   private final Queue<Block> laterBlocks = new ArrayDeque<>();
   private long[] loadedLines = {};
   private List<RowIdentity> loadedIdentities = List.of();
+  private long[] loadedTextHashes = {};
   private long loadedIndex;
   private @Nullable Boolean mayInputGrow;
 
@@ -121,6 +123,7 @@ final class InputPosition {
       untakenEvents = block.events();
       loadedLines = block.lines();
       loadedIdentities = block.identities();
+      loadedTextHashes = block.textHashes();
       loadedIndex = getEventCount();
     }
     return Columns.countEvents(untakenEvents);
@@ -169,7 +172,10 @@ final class InputPosition {
           return;
         }
         laterBlocks.add(block);
-        byteCount += block.events().getSerializedSize() + estimateBytes(block.identities());
+        byteCount +=
+            block.events().getSerializedSize()
+                + estimateBytes(block.identities())
+                + (long) block.textHashes().length * Long.BYTES;
         index = visitSendableEvents(reader, block, index, visitor);
       }
       try (EventCsvReader secondReader = layout.reopenReader(reader)) {
@@ -245,11 +251,21 @@ final class InputPosition {
       return null;
     }
     long[] lines = Arrays.copyOf(source.getLines(), Columns.countEvents(events));
-    List<RowIdentity> identities =
-        source.getIdentities().stream()
-            .filter(row -> Arrays.binarySearch(lines, row.line()) >= 0)
-            .toList();
-    return new Block(events, lines, identities);
+    List<RowIdentity> identities = source.getIdentities();
+    if (identities.size() != lines.length) {
+      identities =
+          identities.stream().filter(row -> Arrays.binarySearch(lines, row.line()) >= 0).toList();
+    }
+    // Most inputs need only the text hashes, and a read-ahead of their objects would be slow.
+    boolean hasOnlyTextHashes =
+        identities.isEmpty()
+            || (identities.getFirst().columnHashes().length == 0
+                && identities.getFirst().otherKeys().isEmpty());
+    return new Block(
+        events,
+        lines,
+        hasOnlyTextHashes ? List.of() : identities,
+        UnusedColumnDigest.concatenateHashes(identities));
   }
 
   private static long estimateBytes(List<RowIdentity> identities) {
@@ -257,7 +273,7 @@ final class InputPosition {
         .mapToLong(
             row ->
                 IDENTITY_BYTES * (1 + row.otherKeys().size())
-                    + (long) (row.columnHashes().length + row.textHashes().length) * Long.BYTES)
+                    + (long) row.columnHashes().length * Long.BYTES)
         .sum();
   }
 
@@ -297,7 +313,8 @@ final class InputPosition {
     addedDigest.addEvents(events);
     keyDigests.addEvents(events, identities, firstIndex);
     columnDigests.addRows(identities, firstIndex);
-    unusedDigest.addRows(identities, firstIndex);
+    unusedDigest.addRows(
+        loadedTextHashes, (int) (firstIndex - loadedIndex), eventCount, firstIndex);
     textIdDigest.addEvents(events, firstIndex);
     checksums = checksums.addEvents(checksumTask.join(), firstIndex);
     return events;

@@ -45,15 +45,28 @@ final class UnusedColumnDigest {
     return columns;
   }
 
-  /** The first of {@code rows} has the event index {@code firstIndex}. */
-  void addRows(List<RowIdentity> rows, long firstIndex) {
+  /** Returns the {@link RowIdentity#textHashes} of {@code rows} in one array, row by row. */
+  static long[] concatenateHashes(List<RowIdentity> rows) {
+    int columnCount = rows.isEmpty() ? 0 : rows.getFirst().textHashes().length;
+    long[] values = new long[rows.size() * columnCount];
     for (int row = 0; row < rows.size(); row++) {
-      long[] values = rows.get(row).textHashes();
+      System.arraycopy(rows.get(row).textHashes(), 0, values, row * columnCount, columnCount);
+    }
+    return values;
+  }
+
+  /**
+   * Adds {@code rowCount} rows of a result of {@link #concatenateHashes}, from {@code firstRow} on.
+   * That row has the event index {@code firstIndex}.
+   */
+  void addRows(long[] values, int firstRow, int rowCount, long firstIndex) {
+    for (int row = 0; row < rowCount; row++) {
       for (int index = 0; index < hashes.length; index++) {
-        if (values[index] != 0) {
+        long value = values[(firstRow + row) * hashes.length + index];
+        if (value != 0) {
           hashes[index] =
               EventChecksums.mixValue(
-                  EventChecksums.mixValue(hashes[index], firstIndex + row), values[index]);
+                  EventChecksums.mixValue(hashes[index], firstIndex + row), value);
         }
       }
     }
