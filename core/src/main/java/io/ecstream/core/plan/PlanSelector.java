@@ -11,11 +11,11 @@ package io.ecstream.core.plan;
  *   <li>{@code HANDOFF}: a hop between holders for each run.
  * </ul>
  *
- * Two sources use {@code CODED} while it has spare capacity, and otherwise {@code HANDOFF}: both
- * hold and train every run, so they need no hop. More sources use {@code LOOKAHEAD}, the only plan
- * under which no committed run waits for a holder, unless the link lacks spare capacity and is the
- * more utilized resource (journal/training-pair.md). All plans can be in flight at once, so a
- * switch causes no pause.
+ * {@code LOOKAHEAD} is the only plan under which no committed run waits for a holder. Three or more
+ * sources use it unless the link lacks spare capacity and is the more utilized resource
+ * (journal/training-pair.md). Two sources use it while few rows have labels. Otherwise they use
+ * {@code CODED} while it has spare capacity, and then {@code HANDOFF}: both hold and train every
+ * run, so they need no hop. All plans can be in flight at once, so a switch causes no pause.
  */
 public final class PlanSelector {
   /** Sources lengthen their runs until the runs of all together start this far apart. */
@@ -35,6 +35,9 @@ public final class PlanSelector {
    */
   private static final double SOURCE_BYTES_PER_LABELLED_BYTE = 8;
 
+  /** Up to this share, the labelled rows add at most 6% to the bytes that the sources send. */
+  private static final double MAX_TWO_SOURCE_LABEL_SHARE = 0.1;
+
   private static final double RATE_WINDOW_NANOS = 100e6;
   private static final long ROUND_TRIP_WINDOW_NANOS = 1_000_000_000;
 
@@ -42,6 +45,7 @@ public final class PlanSelector {
   private int sourceCount;
   private double updatesPerNano;
   private double labelledBytesPerNano;
+  private double payloadBytesPerNano;
   private long lastDecayNanos;
 
   /** The minima of two consecutive windows, which exclude the delay of queues. */
@@ -61,9 +65,10 @@ public final class PlanSelector {
     this.sourceCount = sourceCount;
   }
 
-  /** Notes the arrival of updates whose labelled rows have {@code labelledBytes} when packed. */
-  public void recordUpdates(int updateCount, long labelledBytes, long nowNanos) {
+  /** Notes the arrival of {@code payloadBytes} of packed rows, and the labelled part of them. */
+  public void recordUpdates(int updateCount, long labelledBytes, long payloadBytes, long nowNanos) {
     decayRates(nowNanos);
+    payloadBytesPerNano += (double) payloadBytes / RATE_WINDOW_NANOS;
     updatesPerNano += updateCount / RATE_WINDOW_NANOS;
     labelledBytesPerNano += (double) labelledBytes / RATE_WINDOW_NANOS;
   }
@@ -85,6 +90,9 @@ public final class PlanSelector {
     }
     decayRates(nowNanos);
     if (sourceCount <= 2) {
+      if (labelledBytesPerNano < MAX_TWO_SOURCE_LABEL_SHARE * payloadBytesPerNano) {
+        return Plan.LOOKAHEAD;
+      }
       return updatesPerNano * meanRoundTripNanos <= MAX_SPARE_UTILIZATION
               && pendingUpdateCount <= MAX_PENDING_UPDATES
           ? Plan.CODED
@@ -112,6 +120,7 @@ public final class PlanSelector {
     double factor = StrictMath.exp((double) (lastDecayNanos - nowNanos) / RATE_WINDOW_NANOS);
     updatesPerNano *= factor;
     labelledBytesPerNano *= factor;
+    payloadBytesPerNano *= factor;
     lastDecayNanos = nowNanos;
   }
 }

@@ -18,7 +18,9 @@ class PlanSelectorTest {
   @CsvSource({
     "2, 50, 44000, 1, CODED",
     "2, 50, 44000, 20, HANDOFF",
-    "2, 3000, 880, 1, HANDOFF",
+    "2, 3000, 880, 1, LOOKAHEAD",
+    "2, 50, 0, 1, LOOKAHEAD",
+    "2, 3000, 8800, 1, HANDOFF",
     "3, 1, 880, 1, LOOKAHEAD",
     "3, 3000, 880, 1, LOOKAHEAD",
     "3, 1000, 44000, 1, LOOKAHEAD",
@@ -69,7 +71,7 @@ class PlanSelectorTest {
   private void recordSecond(int updateCount, int bytesPerUpdate, long roundTripMillis) {
     for (int index = 0; index < updateCount; index++) {
       nowNanos += SECOND_NANOS / updateCount;
-      selector.recordUpdates(1, bytesPerUpdate, nowNanos);
+      selector.recordUpdates(1, bytesPerUpdate, 44_000, nowNanos);
       selector.recordRoundTrip(roundTripMillis * MILLI_NANOS, nowNanos);
     }
   }

@@ -33,12 +33,6 @@ import java.util.TreeMap;
  * expected ({@link EarlyBindings}).
  */
 final class EarlyDispatcher {
-  /**
-   * An early dispatch takes 2(k+r) more messages. With two sources, each run waits for both anyway,
-   * for its second copy.
-   */
-  private static final int MIN_SOURCE_COUNT = 3;
-
   /** The sources together may have this many windows of a pair dispatched and not committed. */
   private static final int MAX_UNCOMMITTED_WINDOWS = 2;
 
@@ -146,8 +140,7 @@ final class EarlyDispatcher {
   private boolean isEligible(UncommittedRun run) {
     MetadataState state = replica.getState();
     Trainer trainer = reports.getTrainer();
-    return sourceCount >= MIN_SOURCE_COUNT
-        && state.getClusterVersion() >= ClusterVersion.V5
+    return state.getClusterVersion() >= ClusterVersion.V5
         && replica.isDefinitionVerified()
         && (trainer == Trainer.TRAINER_SINK || trainer == Trainer.TRAINER_HOLDER)
         && run.ranges().stream().allMatch(replica.getJobs()::isValidationCurrent);

@@ -244,6 +244,7 @@ public final class ScoringPipeline {
     int ownCount = 0;
     int updateCount = 0;
     long labelledBytes = 0;
+    long payloadBytes = 0;
     while (window.getEndBatch() < endBatch && window.getByteCount() < limits.maxBytes()) {
       OrderedBatch entry = order.getBatch(window.getEndBatch());
       BatchTask task =
@@ -255,6 +256,7 @@ public final class ScoringPipeline {
               commitNanosByEndBatch.higherEntry(entry.getBatch()).getValue());
       window.addTask(task);
       chain.submitTask(task);
+      payloadBytes += BatchOrder.estimatePayloadBytes(entry);
       if (entry.getLabelledCount() > 0) {
         updateCount++;
         labelledBytes +=
@@ -269,7 +271,7 @@ public final class ScoringPipeline {
       inputs.applyEarlyInputs(task);
     }
     commitNanosByEndBatch.headMap(window.getEndBatch(), true).clear();
-    planSelector.recordUpdates(updateCount, labelledBytes, nowNanos);
+    planSelector.recordUpdates(updateCount, labelledBytes, payloadBytes, nowNanos);
     metrics.dispatchedBatches().increment(ownCount);
   }
 

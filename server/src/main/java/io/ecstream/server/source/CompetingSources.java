@@ -21,6 +21,7 @@ final class CompetingSources {
   private long decayNanos;
   private double creditFraction = 1;
   private double meanEventsPerNano;
+  private double totalEventsPerNano;
 
   CompetingSources(String ownId, long nowNanos) {
     this.ownId = ownId;
@@ -46,6 +47,12 @@ final class CompetingSources {
     return meanEventsPerNano;
   }
 
+  /** Returns the recent rate of all sources together. */
+  double computeTotalEventsPerNano(long nowNanos) {
+    return totalEventsPerNano
+        * StrictMath.exp((double) (decayNanos - nowNanos) / TIME_CONSTANT_NANOS);
+  }
+
   void recordProposal(MetadataState.AppliedProposal proposal, long nowNanos) {
     for (int index = 0; index < proposal.outcomes().size(); index++) {
       if (proposal.outcomes().get(index) instanceof Outcome.RangeResponses) {
@@ -62,6 +69,7 @@ final class CompetingSources {
   void recordRun(String sourceId, int eventCount, int waitingCallCount, long nowNanos) {
     double decay = StrictMath.exp((double) (decayNanos - nowNanos) / TIME_CONSTANT_NANOS);
     decayNanos = nowNanos;
+    totalEventsPerNano = decay * totalEventsPerNano + eventCount / TIME_CONSTANT_NANOS;
     loadsBySource.values().forEach(load -> load.eventCount *= decay);
     Load senderLoad = loadsBySource.computeIfAbsent(sourceId, _ -> new Load());
     senderLoad.eventCount += eventCount;

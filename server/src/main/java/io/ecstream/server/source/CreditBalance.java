@@ -23,11 +23,15 @@ final class CreditBalance {
   /** A flood has ended once no request has been throttled for this long. */
   private static final long FLOOD_TIMEOUT_NANOS = 200_000_000;
 
+  /** With less unused credit than this time of the load, the sinks' window counts as full. */
+  private static final double MIN_SPARE_NANOS = 25e6;
+
   private static final int MAX_OVERDRAFT_BATCHES = 8;
 
   private final double maxOverdraftCount;
   private final CompetingSources sources;
   private final SyncQueue syncs;
+  private final SteadyCredit steadyCredit;
   private double refillPeriodNanos;
   private long creditEndOffset = Long.MAX_VALUE;
   private long creditNanos;
@@ -42,6 +46,7 @@ final class CreditBalance {
     refillNanos = nowNanos;
     throttledNanos = nowNanos - FLOOD_TIMEOUT_NANOS;
     syncs = new SyncQueue(nowNanos);
+    steadyCredit = new SteadyCredit(nowNanos);
   }
 
   /** The run interval is proportional to {@code pacedSourceCount}. */
@@ -66,9 +71,19 @@ final class CreditBalance {
     creditNanos = nowNanos;
   }
 
-  /** Call at every poll. */
-  void updateMeans(long nowNanos) {
+  /** Call at every poll. {@code endOffset} is the offset after the last committed event. */
+  void updateMeans(long endOffset, long nowNanos) {
     syncs.updateMeans(nowNanos);
+    steadyCredit.advanceCredit(endOffset, creditEndOffset, nowNanos);
+    double loadPerNano = sources.computeTotalEventsPerNano(nowNanos);
+    double unusedCount = (double) (creditEndOffset - endOffset) - syncs.countExcessEvents();
+    if (!isFlooded(nowNanos)
+        && creditEndOffset < Long.MAX_VALUE
+        && unusedCount >= loadPerNano * MIN_SPARE_NANOS) {
+      steadyCredit.followRate(loadPerNano, nowNanos);
+    } else {
+      steadyCredit.holdRate(isFlooded(nowNanos), nowNanos);
+    }
   }
 
   /** {@code endOffset} is the offset after the last committed event. */
@@ -76,7 +91,8 @@ final class CreditBalance {
     if (nowNanos - creditNanos > SCORING_OUTAGE_TIMEOUT_NANOS) {
       creditEndOffset = Long.MAX_VALUE;
     }
-    double unusedCount = (double) (creditEndOffset - endOffset);
+    double unusedCount =
+        (double) (Math.max(creditEndOffset, steadyCredit.getEndOffset()) - endOffset);
     double shareCount =
         Math.max(
             0,
@@ -118,11 +134,14 @@ final class CreditBalance {
    * continues until their mean wait is excessive.
    */
   boolean tryReportThrottling(long nowNanos) {
-    boolean isFlooded = nowNanos - throttledNanos < FLOOD_TIMEOUT_NANOS;
-    if (syncs.isMeanWaitExcessive() || (!isFlooded && syncs.isOverdue())) {
+    if (syncs.isMeanWaitExcessive() || (!isFlooded(nowNanos) && syncs.isOverdue())) {
       return false;
     }
     throttledNanos = nowNanos;
     return true;
+  }
+
+  private boolean isFlooded(long nowNanos) {
+    return nowNanos - throttledNanos < FLOOD_TIMEOUT_NANOS;
   }
 }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FairQueue {
   /** An unused share expires exponentially with this time constant. */
-  private static final double SHARE_TIME_CONSTANT_NANOS = 500e6;
+  private static final double SHARE_TIME_CONSTANT_NANOS = 1e9;
 
   /** An expiry visits every call, so each group of this many delays the next by 1 ms. */
   private static final int CALLS_PER_EXPIRY_MILLI = 128;

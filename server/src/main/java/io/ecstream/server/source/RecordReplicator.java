@@ -125,8 +125,14 @@ final class RecordReplicator {
 
   /** Returns whether a record has waited for its copies for longer than a hedge's margin. */
   boolean hasLateRecord(long nowNanos) {
-    return !pendingRecords.isEmpty()
-        && nowNanos - pendingRecords.firstEntry().getValue().startNanos > HedgePolicy.MARGIN_NANOS;
+    return getOldestWaitNanos(nowNanos) > HedgePolicy.MARGIN_NANOS;
+  }
+
+  /** Returns how long the oldest record has waited for its copies, or 0 without such a record. */
+  long getOldestWaitNanos(long nowNanos) {
+    return pendingRecords.isEmpty()
+        ? 0
+        : nowNanos - pendingRecords.firstEntry().getValue().startNanos;
   }
 
   /** Returns whether two nodes that may hold a record together are reachable. */

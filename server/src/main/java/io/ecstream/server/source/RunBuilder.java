@@ -74,7 +74,7 @@ final class RunBuilder {
    * do, because a throttled queue is always long.
    */
   List<List<AdmittedRequest>> takeRuns(long endOffset, boolean isUpdateChainBehind, long nowNanos) {
-    credit.updateMeans(nowNanos);
+    credit.updateMeans(endOffset, nowNanos);
     sizer.updateSize(nowNanos);
     pacer.updateRate(endOffset, nowNanos);
     if (isAwaitingCredit) {

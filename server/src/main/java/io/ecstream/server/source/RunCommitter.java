@@ -3,6 +3,8 @@ package io.ecstream.server.source;
 import com.google.common.base.Preconditions;
 import com.google.common.collect.Lists;
 import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeRole;
+import io.ecstream.protocol.HedgePolicy;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.server.dispatch.EarlyRun;
 import io.ecstream.server.dispatch.UncommittedRun;
@@ -45,6 +47,13 @@ final class RunCommitter {
   /** The stages of a run with more requests are timed for this many, evenly spaced. */
   private static final int MAX_TIMED_REQUESTS = 64;
 
+  /**
+   * Behind a longer wait for the syncs, producers repeat their requests at the other of two
+   * sources. Early dispatches of both attempts would overload its link too
+   * (journal/two-sources.md).
+   */
+  private static final long MAX_EARLY_SYNC_WAIT_NANOS = 2 * HedgePolicy.MARGIN_NANOS;
+
   private static final class UnproposedRun {
     final List<AdmittedRequest> requests;
     final Consumer<RunOutcome> completion;
@@ -73,6 +82,7 @@ final class RunCommitter {
   private final StageTimers stages;
   private final int maxBatchEvents;
   private final Queue<UnproposedRun> unproposedRuns = new ArrayDeque<>();
+  private int sourceCount;
   private long lastProposedIndex = -1;
 
   /** {@code syncListener} gets the event count of each run whose syncs have ended. */
@@ -93,6 +103,11 @@ final class RunCommitter {
     this.syncListener = syncListener;
     stages = new StageTimers(environment.getMeterRegistry());
     maxBatchEvents = config.job().getBatchEventLimit();
+    sourceCount = config.getNodeIds(NodeRole.SOURCE).size();
+  }
+
+  void setSourceCount(int sourceCount) {
+    this.sourceCount = sourceCount;
   }
 
   void commitRun(PackedRun packed, Consumer<RunOutcome> completion) {
@@ -103,6 +118,8 @@ final class RunCommitter {
       AdmittedRequest request = requests.get(sample * requests.size() / sampleCount);
       stages.recordTime(Stage.QUEUE, startNanos - request.arrivalNanos());
     }
+    boolean mayDispatchEarly =
+        sourceCount > 2 || replicator.getOldestWaitNanos(startNanos) <= MAX_EARLY_SYNC_WAIT_NANOS;
     UnproposedRun run = new UnproposedRun(requests, completion, startNanos);
     unproposedRuns.add(run);
     PendingRecord pending =
@@ -113,7 +130,7 @@ final class RunCommitter {
               proposeReadyRuns();
             });
     // Another first holder would not know of the early dispatch, and would repeat it.
-    if (pending.wasSentTo(CopyCandidates.LOCAL_INDEX)) {
+    if (mayDispatchEarly && pending.wasSentTo(CopyCandidates.LOCAL_INDEX)) {
       dispatchEarly(run, pending);
     }
   }

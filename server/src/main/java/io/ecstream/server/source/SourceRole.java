@@ -310,6 +310,7 @@ public final class SourceRole implements Role {
     limiter =
         new BacklogLimiter(shares, maxBacklogBytes, environment.getMaxQueueBytes(), sourceCount);
     runs.setSourceCount(sourceCount);
+    committer.setSourceCount(sourceCount);
     replicator.replaceConfig(activeConfig);
     resultCopier.replaceConfig(view.getActiveConfig(config.getNodeIds(NodeRole.SINK)));
   }

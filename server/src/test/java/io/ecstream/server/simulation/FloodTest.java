@@ -98,10 +98,19 @@ final class FloodTest {
   }
 
   /** The quiet producer's mean rate is below its share, but its bursts exceed it. */
-  @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
-  void burstsOfAQuietProducerDoNotWaitAtTheSource(long seed) {
-    assertThat(measureFloodOfTheSinkLinks(seed).maxAnswerNanos).isBetween(1L, 50_000_000L);
+  @Test
+  void burstsOfAQuietProducerDoNotWaitAtTheSource() {
+    Map<Long, Long> answerNanosBySeed =
+        LongStream.rangeClosed(1, 40)
+            .boxed()
+            .parallel()
+            .collect(
+                Collectors.toMap(
+                    seed -> seed, seed -> measureFloodOfTheSinkLinks(seed).maxAnswerNanos));
+
+    assertThat(answerNanosBySeed)
+        .allSatisfy(
+            (seed, nanos) -> assertThat(nanos).as("seed %d", seed).isBetween(1L, 50_000_000L));
   }
 
   @Test

@@ -2,7 +2,6 @@ package io.ecstream.server.sink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ecstream.testing.ExpectedFailure;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
@@ -185,17 +184,6 @@ final class CreditWindowTest {
     runFor(500);
 
     runFor(10_000);
-
-    assertThat(maxWaitingCount).isZero();
-  }
-
-  @Test
-  @ExpectedFailure("producers wait until a pause of scoring counts as an outage")
-  void theStartOfAnOutageDoesNotDelayProducers() {
-    offeredPerMilli = 800;
-    runFor(3000);
-    capacityPerMilli = 0;
-    runFor(500);
 
     assertThat(maxWaitingCount).isZero();
   }

@@ -110,7 +110,7 @@ final class CreditBalanceTest {
 
   private void advanceWithoutSyncs(int durationMillis) {
     nowNanos += durationMillis * 1_000_000L;
-    credit.updateMeans(nowNanos);
+    credit.updateMeans(0, nowNanos);
   }
 
   /** The lookahead adds 4% in the first refill period. */
@@ -123,7 +123,7 @@ final class CreditBalanceTest {
     for (int step = 0; step < durationMillis; step++) {
       nowNanos += 1_000_000;
       credit.recordCredit(UNUSED_COUNT, nowNanos);
-      credit.updateMeans(nowNanos);
+      credit.updateMeans(0, nowNanos);
       credit.refillBalance(0, nowNanos);
       while (credit.tryTakeEvents(1, false)) {
         takenCount++;

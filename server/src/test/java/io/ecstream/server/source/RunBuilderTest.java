@@ -148,7 +148,7 @@ final class RunBuilderTest {
   void anUnusedShareExpires() {
     addRequests("flood", 200, 100, 0);
     assertThat(takeRunWithCredit(1000)).hasSize(100);
-    nowNanos += 3 * SECOND_NANOS;
+    nowNanos += 6 * SECOND_NANOS;
     assertThat(takeRunWithCredit(0)).isEmpty();
 
     addRequests("new", 100, 100, 0);
@@ -168,6 +168,7 @@ final class RunBuilderTest {
     addRequests("quiet", 1, 100, 0);
 
     assertThat(takeRunWithCredit(100)).startsWith("quiet");
+    nowNanos += 2 * SECOND_NANOS;
     assertThat(takeRunWithCredit(900)).filteredOn("flood"::equals).hasSizeBetween(9, 11);
   }
 
