@@ -78,6 +78,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [Timeouts that feed an overload](overload.md)
 - [A quiet producer beside a flood](fairness.md)
 - [Early dispatch under throttling](flow-control.md)
+- [Where the time goes with two sources](two-sources.md)
 - [Ten minutes without scoring](outage-capacity.md)
 - [An overload leaves the subscriber behind (partly fixed)](lagging-subscriber.md)
 - [A client beyond a limit is refused when it opens](client-limits.md)

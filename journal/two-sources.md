@@ -11,3 +11,84 @@ The time was in the stage `queue`, and stopping nodes on one machine did not rep
 4. Do 16 sources carry 10 million events/s through the pause of a source and a sink, and does every backlog drain?
 
 Questions 1 to 3 need the layout itself, 148 cores, and 8 more for the third source.
+
+## Method
+
+Shared virtual machines as they came, with ext4, a round trip of 2 ms, traffic tunnelled through their own cores, and no TLS. The 2 sources, the 2 sinks and the checker have 8 cores each,
+and the 3 controllers and 4 generators have 4. The 400 processors share 40 machines of 2 cores, and 2 of every group are killed. 16 producers send 1.5 million flights/s with unique ids, 2% labelled, which pack to 49 bytes.
+Every result was checked, and none was wrong, missing or refused. *Sockets* is a program that moves the same bytes between the same machines, without disks, consensus or arithmetic. Times are in ms.
+
+`experiments/two-sources/trace.patch` logs each run, each sync, each late poll, and the reason why the head of a source's queue waits. The noise changes from second to second,
+so the compared variants took turns within one run, every 5 to 8 s. A traced request lasts from its arrival at the source to its results at the faster sink. The clients add about 12 to the median.
+
+## The table
+
+The flow control of 205fe471, in 30 s of one run: 354,519 requests. On average, the sources lost 1.0 and 2.4 of their 8 cores to steal, the sinks 0.8 and 3.4, and the generators up to 1.9 of 4.
+
+**The limit.** An event needs 12 network hops of 1 ms and 2 syncs of 2 ms in series, and waits 5 for its run: 21 on quiet machines. On these, sockets had a median of 30 to 40, and a p99.9 of 182 before this run and 350 after the next.
+The whole path took 68 at the median, and the worst latency of a second was above 200 in 7 of 28 seconds, up to 776.
+
+| Phase | Half have finished | 90% | 99% | The last | The typical request | The slowest 1% |
+| --- | --- | --- | --- | --- | --- | --- |
+| `queue` | 5 | 15 | 242 | 560 | 5 | **297** |
+| waiting for the run's interval | | | | | 5 | 0 |
+| for credit, which the order holds | | | | | 0 | **214** |
+| for credit, which unsynced events hold | | | | | 0 | **82** |
+| for the bound on uncommitted bytes | | | | | 0 | 0 |
+| `store` | 12 | 30 | 71 | 145 | 13 | 56 |
+| the local disk | 2 | 5 | 15 | 48 | 2 | 7 |
+| the copy's connection and disk, at the same time | 12 | 27 | 67 | 144 | 12 | 50 |
+| `commit` | 15 | 26 | 44 | 142 | 16 | 28 |
+| From the commit to the results | 21 | 41 | 80 | 178 | 21 | 68 |
+| Total | 56 | 123 | 350 | 690 | 56 | 449 |
+
+The last two columns are means over the middle tenth and the slowest hundredth of the requests, by their total. In 85 of those 297 ms the role thread was also late, for lack of a core.
+
+| Machine, over the whole run | Computing, cores | Its role thread | Steal | Receiving, MB/s | Sending, MB/s | Waiting, share of its cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| Sources | 3.1; 2.2 | 0.32; 0.26 | 1.0; 2.4 | 58; 37 | 154; 72 | 48%; 43% |
+| Sinks | 1.9; 1.6 | 0.34; 0.27 | 0.8; 3.4 | 79; 76 | 47; 13 | 66%; 38% |
+| Controllers | 0.4 to 0.5 | 0.11 to 0.13 | 0.2 to 0.3 | 1 | 2 to 4 | 80% |
+| Busy machines of processors | 0.3 to 0.4 | | 0.0 to 0.2 | 8 to 35 | 6 | 70 to 85% |
+
+A link carried up to 320 MB/s without steal, and 90 to 140 at a steal above 3. A source's disk synced for about a fifth of the time: 2 ms for each run of 10.
+
+**Why the last were last: they waited for others, through the credit.** Two sources could admit 80 ms of the peak rate for each round of the time after the commit, the excess of `store`, and 10 ms.
+Steal at a sink or at the holder of the copies raised that sum above 80 for a few hundred ms. The admitted rate then fell below the load, the peak rate followed it,
+and the waiting requests became a backlog that drained only when the noise ended. A delay of 100 thus became one of 400 to 1,000. The window's allowance for stalls did not apply, because replies kept arriving.
+
+**Wrong guess:** that stopping nodes would reproduce this. A stop is a stall, which the window covers. A delay without a stall does: with each worker task of the sinks 60 ms slower, the simulation's worst latency is 568 to 952 in four seeds.
+
+## The changes, each alone
+
+| Variant, on the fleet | Median of the traced requests | After the commit | The slowest 1%: total | Of which for credit |
+| --- | --- | --- | --- | --- |
+| First run: 205fe471's flow control | 56 | 21 | 449 | 296 |
+| Early dispatch and `lookahead` | 37 | 6 | 438 | 315 |
+| And a window of 160 ms | 44 | 7 | 430 | 119 |
+| Second run, calmer: early dispatch and `lookahead` | 41 | 7 | 206 | 35 |
+| **And the steady credit** | 41 | 7 | 209 | 2 |
+
+Early dispatch and `lookahead` gain 15 to 19 at the median, and nothing in the tail. They were not timed apart. The second run was too calm to show what the steady credit gains in the total, so that rests on the simulation:
+
+| Worker tasks are slower at | By, ms | Worst latency without the steady credit, 4 seeds | With it |
+| --- | --- | --- | --- |
+| Both sinks | 60 | 568 to 952 | 197 to 206 |
+| Both sinks | 120 | 1,280 to 1,490 | 378 to 412 |
+| Both sources | 60 | 266 to 630 | 195 to 206 |
+| Both sources | 80 | 627 to 1,372 | 390 to 858 |
+
+**The steady credit** (`source.SteadyCredit`) separates the two purposes that one window served. The window stays as short as a quiet producer needs beside a flood.
+The load that the cluster has been carrying is admitted whatever the latency, up to 400 ms beyond the window. It also ends the wait of up to 400 ms at the start of an outage.
+Its cost: a flood that follows a load near the capacity fills the processors' links further. In the simulation, two sources then delivered 28,000 to 37,000 events/s instead of 21,000, and the quiet producer's worst latency was 221 to 267 instead of 173 to 216, at a base latency of 91 to 153.
+
+### What lost
+
+- **A longer window.** At 160 ms it still throttled, and it doubles the queue that a flood keeps in front of a quiet producer.
+- **The plain window** from a run's close to its results was not built again. It also computes its size from the rate that it limits, so a delay above the window still starts a backlog.
+- **Dispatch by a sink** while the source's copies are late (`experiments/two-sources/sink-dispatch.patch`), since the sinks send little. It looked best in the first run, with a slowest 1% of 252 against 438, but those turns differed in steal.
+  With `freight` rows, where a source sends 265 bytes per event, the slowest 1% was 349 with it and 320 to 394 without: the time moved from `store` to a sink with steal, and then delayed the whole order.
+- **Early dispatch under any load.** With two sources that pause in turn on a saturated link, 46% of the micro-batches were dispatched twice instead of 11%, and the output fell from 42,000 to 35,000 in 4 s, because both attempts of a hedged request were dispatched.
+  Skipping it after a pause, or after a commit of mostly duplicates, gained almost nothing. Skipping it while a record has waited 50 ms gives 35% and 36,000, so most of that cost remains; 25 ms gave 28% and 39,000, but would skip a sixth of the fleet's runs.
+  On a second fleet, the slowest 1% was 161 with the rule of 50 ms and 263 without it, in alternate turns of one run.
+- **`lookahead` for two sources at any label share** failed four cases of `CongestionTest`, whose links cannot carry the labelled rows.
