@@ -192,9 +192,12 @@ public final class ResultStore {
     return skipEntries(offset, entry -> entry.stored != null && entry.stored.isRecoverable());
   }
 
-  /** Returns the first retained offset from {@code offset} on that is not here. */
+  /**
+   * Returns the first retained offset from {@code offset} on that is not here. It visits no entry
+   * below the last {@link #getCompleteOffset}, so its time does not grow with a subscriber's lag.
+   */
   public long findGap(long offset) {
-    return skipEntries(offset, entry -> true);
+    return skipEntries(Math.max(offset, completeOffset), entry -> true);
   }
 
   /** Like {@link #findGap}, but stops at a micro-batch whose first offset fails the test. */

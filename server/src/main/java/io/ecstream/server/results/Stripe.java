@@ -11,6 +11,9 @@ import io.grpc.Status;
 record Stripe(long index, long count, long width) {
   static final Stripe WHOLE = new Stripe(0, 1, Long.MAX_VALUE);
 
+  /** Stays below gRPC's default receive limit of 4 MiB. */
+  private static final int CATCH_UP_RESPONSE_BYTES = 3 << 20;
+
   static Stripe fromRequest(SubscribeRequest request) {
     long index = Integer.toUnsignedLong(request.getStripeIndex());
     long count = Integer.toUnsignedLong(request.getStripeCount());
@@ -37,6 +40,11 @@ record Stripe(long index, long count, long width) {
    */
   int getMaxResponseBytes() {
     return count > 1 ? ResultStore.MAX_READ_BYTES / 2 : ResultStore.MAX_READ_BYTES;
+  }
+
+  /** Returns the size of a response to a call that lags because of the sink. */
+  int getCatchUpResponseBytes() {
+    return count > 1 ? CATCH_UP_RESPONSE_BYTES : getMaxResponseBytes();
   }
 
   /** Returns the heap that a read may take from the reservation of its call. */

@@ -45,6 +45,9 @@ final class SubscriberFeeds {
     /** What the current read has taken from the {@link ReadBudget}. */
     long chargedBytes;
 
+    /** The size of the micro-batches of the current read. */
+    long selectedBytes;
+
     Feed(
         SubscribeRequest request,
         SubscriptionReader reader,
@@ -55,7 +58,8 @@ final class SubscriberFeeds {
       this.reader = reader;
       stripe = Stripe.fromRequest(request);
       readAhead = new ReadAhead(stripe);
-      sizeLimit = new ResponseSizeLimit(stripe.getMaxResponseBytes());
+      sizeLimit =
+          new ResponseSizeLimit(stripe.getMaxResponseBytes(), stripe.getCatchUpResponseBytes());
       encoder = new ResponseEncoder(request);
       isNoticesOnly = request.getNoticesOnly();
       this.nextOffset = nextOffset;
@@ -166,7 +170,9 @@ final class SubscriberFeeds {
         return;
       }
       feed.isReading = true;
-      feed.readAhead.prefetchResults(store, feed.nextOffset, environment.getNanoTime());
+      long nowNanos = environment.getNanoTime();
+      feed.sizeLimit.startResponse(feed.stream.getMaxResponseBytes(), nowNanos);
+      feed.readAhead.prefetchResults(store, feed.nextOffset, nowNanos);
       startRead(feed, selectEntries(feed, readEndOffset));
     }
   }
@@ -180,6 +186,7 @@ final class SubscriberFeeds {
     int maxBytes = feed.stream.getMaxResponseBytes();
     Consumer<List<ResultBatch>> completion = batches -> encodeBatches(feed, batches, maxBytes);
     long storedBytes = ReadBudget.countStoredBytes(entries);
+    feed.selectedBytes = storedBytes;
     long unpackedBytes = feed.encoder.estimateUnpackedBytes(entries, feed.nextOffset, maxBytes);
     if (storedBytes + unpackedBytes <= feed.stripe.getReservedReadBytes()) {
       store.readEntries(entries, completion);
@@ -232,7 +239,7 @@ final class SubscriberFeeds {
     if (response.getBatchesCount() > 0) {
       long nowNanos = environment.getNanoTime();
       feed.heartbeatInterval.restart(nowNanos);
-      feed.sizeLimit.recordResponse();
+      feed.sizeLimit.recordResponse(feed.selectedBytes, nowNanos);
       response.setSendTimeMillis(TimeUnit.NANOSECONDS.toMillis(nowNanos));
       feed.sendResponse(response.setIsHealthy(true).setEndOffset(feed.endOffset));
     }
