@@ -1,5 +1,7 @@
 # An overload leaves the subscriber behind (partly fixed)
 
+The remaining cause was [the sink's role thread](bugs/latency/overload-starves-lagging-subscriber.md), and not the disk.
+
 ## Problem
 
 [One run](cheap-messages.md#other-loads) at 8 million events/s delivered 3.8 million, and refused 126 million events, while another sustained that rate (P9).
