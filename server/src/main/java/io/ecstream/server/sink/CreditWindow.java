@@ -22,7 +22,8 @@ import java.util.Queue;
  *       base latency and the stalls omit that time like the rate, or the window would count it
  *       twice.
  *   <li>While scoring has stopped or the order is stale, there is no limit, because the backlog
- *       must absorb an outage.
+ *       must absorb an outage. A flood would fill that backlog at once, and delay all later
+ *       results. So a window that was full when scoring stopped grows at the earlier rate instead.
  *   <li>The limit falls gradually, so that producers continue meanwhile.
  * </ul>
  */
@@ -62,6 +63,9 @@ final class CreditWindow {
 
   private static final double FULL_FRACTION = 0.6;
   private static final double DRAINED_FRACTION = 0.25;
+
+  /** Outlasts a probe, and the bursts in which a flood's results leave. */
+  private static final long FLOOD_TIMEOUT_NANOS = 1_000_000_000;
 
   /** While the limit falls, producers get the remainder of the scoring rate. */
   private static final double DECREASE_PER_EVENT = 1.0 / 2;
@@ -108,6 +112,11 @@ final class CreditWindow {
   /** The limit at which the next probe starts; infinite unless the window is being drained. */
   private double probeLimitCount = Double.POSITIVE_INFINITY;
 
+  private long floodEndNanos;
+
+  /** Whether the window was full shortly before the latest result. */
+  private boolean isFlooded;
+
   private boolean isSuspended;
   private boolean followsOutage;
   private boolean isOrderStale;
@@ -117,6 +126,7 @@ final class CreditWindow {
   CreditWindow(int batchEventLimit, long nowNanos) {
     pollNanos = nowNanos;
     periodStartNanos = nowNanos;
+    floodEndNanos = nowNanos;
     progressNanos = nowNanos;
     replyNanos = nowNanos;
     minEventsPerPair = Math.max(MIN_EVENT_COUNT, (double) MIN_BATCH_COUNT * batchEventLimit);
@@ -172,6 +182,7 @@ final class CreditWindow {
     wasOrderStale = isOrderStale;
     // The results of missed commits arrive at once from the other sink, and so give no rate.
     long ratedCount = Math.clamp(newScoredOffset - missedEndOffset, 0, scoredCount);
+    long elapsedNanos = nowNanos - pollNanos;
     updateRates(commits.isEmpty() ? 0 : ratedCount, nowNanos);
     scoredOffset += scoredCount;
     long unscoredCount = Math.max(0, newEndOffset - scoredOffset);
@@ -190,7 +201,12 @@ final class CreditWindow {
     // Sources may have committed without a limit before the start too.
     boolean wasSuspended = isSuspended || !hasPolled;
     hasPolled = true;
-    isSuspended = isOrderStale || nowNanos - progressNanos > SCORING_OUTAGE_TIMEOUT_NANOS;
+    if (ratedCount > 0) {
+      updateFloodState(unscoredCount + scoredCount, nowNanos);
+    }
+    boolean isOutage = isOutage(nowNanos);
+    isSuspended = isOrderStale || (isOutage && !isFlooded);
+    limitCount += isOutage ? peakEventsPerNano * (double) elapsedNanos : 0;
     followsOutage =
         isSuspended || wasSuspended || (followsOutage && limitCount > computeTargetCount());
     double maxCount = (double) unscoredCount + computeWindowCount();
@@ -205,6 +221,17 @@ final class CreditWindow {
             ? maxCount
             : Math.clamp(
                 limitCount - decrease, computeTargetCount(), maxCount + backlogMarginCount);
+  }
+
+  private void updateFloodState(long queuedCount, long nowNanos) {
+    if ((double) queuedCount > FULL_FRACTION * computeWindowCount()) {
+      floodEndNanos = nowNanos + FLOOD_TIMEOUT_NANOS;
+    }
+    isFlooded = nowNanos < floodEndNanos;
+  }
+
+  private boolean isOutage(long nowNanos) {
+    return nowNanos - progressNanos > SCORING_OUTAGE_TIMEOUT_NANOS;
   }
 
   private void updateRates(long scoredCount, long nowNanos) {
@@ -224,7 +251,8 @@ final class CreditWindow {
             + (double) scoredCount / rateTimeConstantNanos;
     double decay = StrictMath.exp(-elapsedNanos / (MEMORY_TARGETS * getTargetNanos()));
     // Until the missed commits are scored no rate is measured, which shows no loss of capacity.
-    boolean isRateKnown = !isOrderStale && scoredOffset >= missedEndOffset;
+    boolean isRateKnown =
+        !isOrderStale && scoredOffset >= missedEndOffset && !(isFlooded && isOutage(nowNanos));
     peakEventsPerNano = Math.max(eventsPerNano, peakEventsPerNano * (isRateKnown ? decay : 1));
     idleNanos =
         Math.min(

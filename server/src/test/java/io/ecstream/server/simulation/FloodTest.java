@@ -150,10 +150,10 @@ final class FloodTest {
   }
 
   /** The measurement starts one {@link #INTERVAL} after the processors have resumed. */
-  @Test
-  @ExpectedFailure("a stall of scoring of over 400 ms admits a flood into the order")
-  void quietProducerRegainsItsLatencyAfterAStallOfScoring() {
-    FloodedCluster run = startFloodOfTheReplyLink(1);
+  @ParameterizedTest
+  @CsvSource({"600, 1", "600, 4", "2000, 1"})
+  void quietProducerRegainsItsLatencyAfterAStallOfScoring(int stallMillis, long seed) {
+    FloodedCluster run = startFloodOfTheReplyLink(seed);
     run.cluster.scheduler.runFor(INTERVAL);
     List<SimulatedProcess> processors =
         run.cluster.getNodes(NodeRole.PROCESSOR).stream()
@@ -161,7 +161,7 @@ final class FloodTest {
             .toList();
 
     processors.forEach(process -> process.setPaused(true));
-    run.cluster.scheduler.runFor(Duration.ofMillis(600));
+    run.cluster.scheduler.runFor(Duration.ofMillis(stallMillis));
     processors.forEach(process -> process.setPaused(false));
     run.cluster.scheduler.runFor(INTERVAL);
     run.maxResultNanos = 0;

@@ -41,17 +41,17 @@ final class ScaledOverloadTest {
 
   /** The smallest credit window takes these links longer than the timeout of a scoring outage. */
   @Test
-  @ExpectedFailure(
-      value = "an overload stops the output if the sources' links carry only 100 kB/s",
-      isDeterministic = false)
+  @ExpectedFailure("an overload can stop the output if the sources' links carry only 100 kB/s")
   void anOverloadDoesNotStopTheOutputOnVerySlowLinks() {
-    ScaledCluster run = new ScaledCluster(1, 4, DELAY_MILLIS, Link.SOURCE_OUTPUT, 100_000);
-    long sustainedRate = run.measureInterval(3).resultsPerSecond();
+    for (long seed = 1; seed <= 8; seed++) {
+      ScaledCluster run = new ScaledCluster(seed, 4, DELAY_MILLIS, Link.SOURCE_OUTPUT, 100_000);
+      long sustainedRate = run.measureInterval(3).resultsPerSecond();
 
-    run.setProducerCount(20);
-    run.measureInterval(5);
+      run.setProducerCount(20);
+      run.measureInterval(5);
 
-    assertThat(run.measureInterval(4).resultsPerSecond()).isGreaterThanOrEqualTo(sustainedRate);
+      assertThat(run.measureInterval(4).resultsPerSecond()).isGreaterThanOrEqualTo(sustainedRate);
+    }
   }
 
   /** The pauses model the wait for a core. With more credit, about 15,000 events/s are scored. */

@@ -176,6 +176,18 @@ final class CreditWindowTest {
   }
 
   @Test
+  void anOutageAdmitsAFloodAtItsEarlierRate() {
+    runFor(3000);
+    capacityPerMilli = 0;
+    runFor(1000);
+    long startOffset = endOffset;
+
+    runFor(60_000);
+
+    assertThat(endOffset - startOffset).isBetween(60_000 * 800L, 60_000 * 1100L);
+  }
+
+  @Test
   void aSinkThatStartsDuringAnOutageDoesNotDelayProducersWhileTheBacklogDrains() {
     endOffset = 20_000 * capacityPerMilli;
     offeredCount = endOffset;
