@@ -67,16 +67,16 @@ final class RunCommitTest {
   void aRejectedRequestMovesNoBoundaryFromVersion7() {
     driver.setClusterVersion(ClusterVersion.V7);
 
-    // The second request repeats the first, and the fifth repeats the fourth.
-    commitRun(10, new int[][] {{0, 3}, {0, 3}, {3, 4}, {7, 8}, {7, 8}, {15, 3}, {18, 2}, {20, 11}});
+    // The second and the fifth request repeat committed events.
+    commitRun(10, new int[][] {{0, 3}, {0, 3}, {3, 4}, {7, 3}, {0, 8}, {10, 3}, {13, 2}, {15, 11}});
 
     assertThat(listBatches())
         .extracting(OrderedBatch::getFirstOffset, OrderedBatch::getAcceptedRowsList)
         .containsExactly(
             tuple(0L, List.of(createRows(0, 3), createRows(6, 4))),
-            tuple(7L, List.of(createRows(10, 8))),
-            tuple(15L, List.of(createRows(26, 5))),
-            tuple(20L, List.of(createRows(31, 11))));
+            tuple(7L, List.of(createRows(10, 3))),
+            tuple(10L, List.of(createRows(21, 5))),
+            tuple(15L, List.of(createRows(26, 11))));
   }
 
   @ParameterizedTest
