@@ -123,6 +123,7 @@ Two tails still miss 0.7. Over all phases, the p99.9 of `queue`, `store`, `commi
 | A source passes over a pair that is behind | On separate machines, the worst spike came while both sinks of one pair had steal | Not measured |
 | A holder looks for the end of a window only when the next run is its own | That search was 12% of a sink's role thread with 16 sources at 10 million events/s, where sinks hold almost no runs | Not measured |
 | [A throttled source dispatches after the commit](bugs/latency/early-dispatch-under-overload.md) | | |
+| [A rejected request repeats only its own micro-batch](bugs/latency/duplicates-repeat-whole-dispatch.md) | | |
 
 **Wrong guesses.** That a copy's outcome shows the pieces' arrival well enough for flow control: on saturated links it does not, as the last row found. That the longer runs of an update chain that is behind cause the tail of `handoff` under stalls:
 without them the simulation gave 29 / 140 instead of 29 / 124, and without early dispatch 33 / 116.

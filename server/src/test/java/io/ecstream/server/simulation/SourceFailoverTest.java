@@ -6,8 +6,11 @@ import io.ecstream.config.NodeRole;
 import io.ecstream.core.plan.Plan;
 import io.ecstream.server.simulation.NoisyCluster.Figures;
 import io.ecstream.server.source.SourceRole;
+import io.ecstream.testing.ExpectedFailure;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,6 +73,35 @@ final class SourceFailoverTest {
     assertThat(run.measureInterval(Duration.ofSeconds(1)).getQuantileMillis(1)).isLessThan(200);
     run.measureInterval(Duration.ofMillis(2_500));
     assertThat(isWarmingUp(restarted)).isFalse();
+  }
+
+  /** Six producers, and links of which two carry the load with little to spare. */
+  @Test
+  @ExpectedFailure(
+      value = "producers that overload one source's link move between the sources together",
+      isDeterministic = false)
+  void fewLargeProducersSpreadOverTheRemainingLinks() {
+    for (long seed = 1; seed <= 12; seed++) {
+      NoisyCluster run = new NoisyCluster(seed, 3, 0.02, Plan.LOOKAHEAD);
+      for (String sourceId : run.cluster.config.getNodeIds(NodeRole.SOURCE)) {
+        var _ =
+            new GrayFaults(run.cluster)
+                .limitLink(
+                    (senderId, receiverId) ->
+                        senderId.equals(sourceId) && !receiverId.startsWith("controller"),
+                    1_000_000);
+      }
+      run.measureInterval(SETTLING_TIME);
+      Map<String, Double> loadShares = run.measureInterval(Duration.ofSeconds(1)).loadShares();
+      String busiestId =
+          Collections.max(loadShares.entrySet(), Map.Entry.comparingByValue()).getKey();
+
+      var _ = new NodeFaults(run.cluster).pauseNode(run.cluster.getNode(busiestId));
+
+      assertThat(run.measureInterval(Duration.ofSeconds(3)).getQuantileMillis(1))
+          .as("seed %d", seed)
+          .isLessThan(200);
+    }
   }
 
   private static boolean isWarmingUp(SimulatedNode source) {

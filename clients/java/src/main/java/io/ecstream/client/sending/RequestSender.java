@@ -209,7 +209,7 @@ public final class RequestSender<R extends RequestSender.Request> {
   /** Handles one response; the caller unbundles them. */
   public void handleResponse(int sourceIndex, ProduceResponse response, long nowNanos) {
     SourceCall call = calls.getCall(sourceIndex);
-    policy.recordStall(sourceIndex, call.getStallNanos(nowNanos), nowNanos);
+    recordStall(call, nowNanos);
     Status status = response.getStatus();
     if (status == Status.STATUS_HEARTBEAT) {
       if (call.isReconnecting()) {
@@ -263,7 +263,7 @@ public final class RequestSender<R extends RequestSender.Request> {
     // An outage of all sources must not make every idle producer call all of them.
     calls.markNeededCalls(activeCall, hasRequests() || hasUsableCall, nowNanos);
     for (SourceCall call : calls.listCalls()) {
-      policy.recordStall(call.sourceIndex, call.getStallNanos(nowNanos), nowNanos);
+      recordStall(call, nowNanos);
       if (call.tryOpen(transport, !hasUsableCall, nowNanos)) {
         transport.openCall(call.sourceIndex);
       } else if (call.tryRelease(transport, nowNanos)) {
@@ -277,6 +277,14 @@ public final class RequestSender<R extends RequestSender.Request> {
     if (hasRequests() && nowNanos >= resumeNanos) {
       selectSource(nowNanos);
       sendRequests(nowNanos);
+    }
+  }
+
+  private void recordStall(SourceCall call, long nowNanos) {
+    long stallNanos = call.getStallNanos(nowNanos);
+    if (stallNanos > 0) {
+      call.recordStall(nowNanos);
+      policy.recordStall(call.sourceIndex, stallNanos, nowNanos);
     }
   }
 
@@ -343,7 +351,9 @@ public final class RequestSender<R extends RequestSender.Request> {
         || tryLeaveSilentSource(nowNanos)) {
       activateSource(alternativeIndex, true, nowNanos);
     } else if (assignedCall.isIdle()
-        && (policy.hasBudget() || activeCall.isOverloaded(nowNanos))
+        && (policy.hasBudget()
+            || (activeCall.isOverloaded(nowNanos)
+                && !assignedCall.hasStalledAfter(activeCall, nowNanos)))
         && candidates.contains(assignedCall.sourceIndex)) {
       activateSource(
           policy.selectPeer(List.of(assignedCall.sourceIndex, activeIndex), nowNanos),

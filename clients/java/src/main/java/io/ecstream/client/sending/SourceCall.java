@@ -36,6 +36,12 @@ final class SourceCall {
   private static final long CONNECTION_TIMEOUT_NANOS = 2_000_000_000L;
 
   private static final long OVERLOAD_TIMEOUT_NANOS = 100_000_000;
+
+  /**
+   * The time in which a producer's budget normally recovers from the hedge of a throttled queue.
+   */
+  private static final long RECENT_STALL_NANOS = 5_000_000_000L;
+
   private static final long MAX_ANSWER_TIMEOUT_NANOS = 32 * CONNECTION_TIMEOUT_NANOS;
 
   /**
@@ -79,6 +85,7 @@ final class SourceCall {
   private long waitStartNanos;
 
   private long throttledNanos = Long.MIN_VALUE;
+  private long lastStallNanos = Long.MIN_VALUE;
   private @Nullable String closeReason;
   private String sourceId = "";
   private String zone = "";
@@ -274,6 +281,18 @@ final class SourceCall {
    */
   boolean isOverloaded(long nowNanos) {
     return nowNanos - attempts.values().iterator().next().sentNanos() > OVERLOAD_TIMEOUT_NANOS;
+  }
+
+  void recordStall(long nowNanos) {
+    lastStallNanos = nowNanos;
+  }
+
+  /**
+   * Returns whether this source has stalled recently, and later than that of {@code other}. A
+   * producer without budget must not return to it, because it could not leave at the next stall.
+   */
+  boolean hasStalledAfter(SourceCall other, long nowNanos) {
+    return lastStallNanos > other.lastStallNanos && nowNanos - lastStallNanos < RECENT_STALL_NANOS;
   }
 
   /** Returns for how long an established call has lacked an expected heartbeat, or 0. */

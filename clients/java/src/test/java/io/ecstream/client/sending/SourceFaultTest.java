@@ -3,6 +3,7 @@ package io.ecstream.client.sending;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.client.sending.ModelSources.Source;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,6 +64,26 @@ class SourceFaultTest {
     source.weight = 100;
     run.runFor(2_000);
     assertThat(run.sender.getActiveSourceIndex()).isZero();
+  }
+
+  @Test
+  void aThrottledProducerLeavesASourceThatStuttersAtItsFullWeight() {
+    ModelSources run = startRun(2);
+    for (Source source : run.sources) {
+      source.isThrottled = true;
+      source.commitMillis = 100;
+    }
+    run.runFor(2_000);
+    int activeCount = 0;
+
+    for (int round = 0; round < 200; round++) {
+      run.sources.get(0).pausedUntilMillis = run.nowMillis + 50;
+      run.runFor(100 + round % 7);
+      activeCount += run.sender.getActiveSourceIndex() == 0 ? 1 : 0;
+    }
+
+    // A producer that is not throttled returns for 17 of these rounds, to try the source again.
+    assertThat(activeCount).isLessThan(25);
   }
 
   @ParameterizedTest
