@@ -23,15 +23,25 @@ final class BarrierSender implements AutoCloseable {
   /** Lets the requests of all partitions share one wait, and bounds an idle join's traffic. */
   private static final Duration COLLECTION_TIME = Duration.ofMillis(250);
 
-  private final GroupProgress progress;
+  private final GroupProgress inputProgress;
+  private final GroupProgress repartitionProgress;
+  private final BarrierQueue inputQueue;
+  private final BarrierQueue repartitionQueue;
   private final String repartitionTopic;
   private final Producer<byte[], byte[]> producer;
   private final BlockingQueue<InputBarrier> requests = new LinkedBlockingQueue<>();
   private final List<InputBarrier> unsentBarriers = new ArrayList<>();
 
   BarrierSender(KafkaClients kafka, Admin admin, String applicationId, GroupInputs inputs) {
-    this.progress = new GroupProgress(kafka, admin, applicationId, inputs);
+    this.inputProgress = new GroupProgress(kafka, admin, applicationId, inputs);
+    this.repartitionProgress = new GroupProgress(kafka, admin, applicationId, inputs);
     this.repartitionTopic = JoinTopology.getRepartitionTopic(applicationId);
+    this.inputQueue =
+        new BarrierQueue(inputProgress::fetchInputEndOffsets, inputProgress::hasUnconsumedRecord);
+    this.repartitionQueue =
+        new BarrierQueue(
+            () -> repartitionProgress.fetchTopicEndOffsets(repartitionTopic),
+            repartitionProgress::hasUnconsumedRecord);
     this.producer = kafka.createProducer();
   }
 
@@ -40,15 +50,14 @@ final class BarrierSender implements AutoCloseable {
     requests.add(barrier);
   }
 
-  /** Serves the current requests. After an exception, the next call serves them again. */
+  /** Sends the barriers whose waits have ended. After an exception, the next call sends them. */
   void sendBarriers() throws InterruptedException {
     Thread.sleep(COLLECTION_TIME);
-    requests.drainTo(unsentBarriers);
-    if (unsentBarriers.isEmpty()) {
-      return;
-    }
-    progress.waitUntilConsumed();
-    progress.waitUntilTopicConsumed(repartitionTopic);
+    List<InputBarrier> newBarriers = new ArrayList<>();
+    requests.drainTo(newBarriers);
+    newBarriers.forEach(inputQueue::addBarrier);
+    inputQueue.releaseBarriers(repartitionQueue::addBarrier);
+    repartitionQueue.releaseBarriers(unsentBarriers::add);
     List<Future<?>> results = new ArrayList<>();
     for (InputBarrier barrier : unsentBarriers) {
       results.add(
@@ -66,6 +75,7 @@ final class BarrierSender implements AutoCloseable {
   public void close() {
     Thread.interrupted(); // Kafka's clients fail to close in an interrupted thread.
     producer.close(Duration.ZERO);
-    progress.close();
+    inputProgress.close();
+    repartitionProgress.close();
   }
 }

@@ -7,6 +7,8 @@ import io.ecstream.kafka.join.ArrivalQueue.Arrival;
 import io.ecstream.kafka.join.JoinInput.Kind;
 import io.ecstream.protocol.InvalidEventException;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -16,7 +18,6 @@ import org.apache.kafka.streams.processor.PunctuationType;
 import org.apache.kafka.streams.processor.api.Processor;
 import org.apache.kafka.streams.processor.api.ProcessorContext;
 import org.apache.kafka.streams.processor.api.Record;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the {@link EventJoin} and the {@link GroupJoin} on one partition of ids. Each input is
@@ -37,6 +38,13 @@ final class JoinProcessor implements Processor<byte[], byte[], Route, byte[]>, J
 
   /** Leaves a part of each tick interval to the inputs. */
   private static final Duration MAX_WORK_TIME = Duration.ofMillis(200);
+
+  /** Bounds the barriers that a partition requests during a backlog. */
+  static final int MAX_AWAITED_BARRIER_COUNT = 32;
+
+  /** The times are the values of the processor's fields once {@code barrier} has arrived. */
+  private record AwaitedBarrier(
+      InputBarrier barrier, long barrierNanos, long previousBarrierNanos) {}
 
   private final FormatCache<OutputEncoder> encoders;
   private final JoinOptions options;
@@ -61,8 +69,9 @@ final class JoinProcessor implements Processor<byte[], byte[], Route, byte[]>, J
   private Headers sourceHeaders = new RecordHeaders();
 
   private long lastTickMillis;
-  private @Nullable InputBarrier awaitedBarrier;
-  private long awaitedBarrierNanos;
+
+  /** In the order of their requests. */
+  private final Deque<AwaitedBarrier> awaitedBarriers = new ArrayDeque<>();
 
   /** Every record that was in an input topic at this time of the state's clock has arrived. */
   private long barrierNanos;
@@ -84,7 +93,7 @@ final class JoinProcessor implements Processor<byte[], byte[], Route, byte[]>, J
     this.groups = new GroupJoin(state, options, this);
     this.migration = new StateMigration(state, options, this, events, groups);
     this.lastTickMillis = Long.MAX_VALUE;
-    this.awaitedBarrier = null;
+    this.awaitedBarriers.clear();
     this.barrierNanos = -1;
     this.previousBarrierNanos = -1;
     context.schedule(TICK_INTERVAL, PunctuationType.WALL_CLOCK_TIME, _ -> handleTick());
@@ -103,11 +112,8 @@ final class JoinProcessor implements Processor<byte[], byte[], Route, byte[]>, J
     } else if (record.key() != null) {
       sourceHeaders = record.headers();
       addInput(JoinInput.parseBytes(record.value()));
-    } else if (InputBarrier.parseBytes(context.taskId().partition(), record.value())
-        .equals(awaitedBarrier)) {
-      previousBarrierNanos = barrierNanos;
-      barrierNanos = awaitedBarrierNanos;
-      requestBarrier();
+    } else {
+      handleBarrier(InputBarrier.parseBytes(context.taskId().partition(), record.value()));
     }
   }
 
@@ -165,7 +171,10 @@ final class JoinProcessor implements Processor<byte[], byte[], Route, byte[]>, J
   private void handleTick() {
     advanceClock();
     state.startTick();
-    if (awaitedBarrier == null) {
+    // A request only after the awaited barrier would add that one's wait to each new match.
+    if (awaitedBarriers.isEmpty()
+        || (awaitedBarriers.size() < MAX_AWAITED_BARRIER_COUNT
+            && state.hasPendingArrivalAfter(awaitedBarriers.getLast().barrierNanos))) {
       requestBarrier();
     }
     // Kafka fences a former owner of the partition only if it commits the offset of a record.
@@ -174,6 +183,7 @@ final class JoinProcessor implements Processor<byte[], byte[], Route, byte[]>, J
       state.recordStreamMatching(options.matchesStreams());
       handleDueArrivals();
     }
+    state.flushCaches();
     services.counters().publishCounts(context.taskId(), state.readCounters());
   }
 
@@ -233,11 +243,23 @@ final class JoinProcessor implements Processor<byte[], byte[], Route, byte[]>, J
     }
   }
 
+  private void handleBarrier(InputBarrier barrier) {
+    // A barrier also follows the records of each one that was requested before it.
+    while (awaitedBarriers.stream().anyMatch(awaited -> awaited.barrier.equals(barrier))) {
+      AwaitedBarrier passed = awaitedBarriers.removeFirst();
+      barrierNanos = passed.barrierNanos;
+      previousBarrierNanos = passed.previousBarrierNanos;
+      if (awaitedBarriers.isEmpty()) {
+        requestBarrier();
+      }
+    }
+  }
+
   private void requestBarrier() {
-    awaitedBarrier =
+    var barrier =
         new InputBarrier(context.taskId().partition(), ThreadLocalRandom.current().nextLong());
-    awaitedBarrierNanos = state.getClockNanos();
-    services.requestBarrier().accept(awaitedBarrier);
+    awaitedBarriers.add(new AwaitedBarrier(barrier, state.getClockNanos(), barrierNanos));
+    services.requestBarrier().accept(barrier);
   }
 
   private void forwardRecord(Route route, byte[] value) {

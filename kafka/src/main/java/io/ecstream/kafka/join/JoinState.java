@@ -15,6 +15,7 @@ import org.apache.kafka.streams.processor.api.ProcessingContext;
 import org.apache.kafka.streams.state.KeyValueStore;
 import org.apache.kafka.streams.state.StoreBuilder;
 import org.apache.kafka.streams.state.Stores;
+import org.apache.kafka.streams.state.internals.CachedStateStore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,7 @@ final class JoinState {
   private final List<TombstoneCheck<?>> tombstoneChecks;
 
   private long clockNanos;
+  private long lastPendingNanos;
 
   private boolean hasReplacedSentinel;
 
@@ -86,6 +88,15 @@ final class JoinState {
     hasReplacedSentinel = false;
   }
 
+  /**
+   * Starts the cached changes' writes to the changelogs. A commit would write those of one
+   * partition at a time, and wait for Kafka after each. No public API of Kafka Streams does this.
+   */
+  void flushCaches() {
+    ((CachedStateStore<?, ?>) entries).flushCache();
+    ((CachedStateStore<?, ?>) counters).flushCache();
+  }
+
   /** Throws TaskCorruptedException if a store differs from its changelog. Adds absent sentinels. */
   void checkStores() {
     tombstoneChecks.forEach(TombstoneCheck::requireCompleteStore);
@@ -115,7 +126,13 @@ final class JoinState {
 
   /** {@code key} becomes due with the first barrier that is requested after this call. */
   void addPendingArrival(ByteString key) {
-    pendingArrivals.putArrival(createUniqueTime(), key, ByteString.EMPTY);
+    lastPendingNanos = createUniqueTime();
+    pendingArrivals.putArrival(lastPendingNanos, key, ByteString.EMPTY);
+  }
+
+  /** Considers only the calls of {@link #addPendingArrival} on this instance. */
+  boolean hasPendingArrivalAfter(long nanos) {
+    return lastPendingNanos > nanos;
   }
 
   ArrivalQueue getArrivals() {

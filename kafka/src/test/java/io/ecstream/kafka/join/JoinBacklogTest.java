@@ -43,6 +43,59 @@ class JoinBacklogTest extends TopologyFixture {
     assertThat(readNonzeroCounters()).containsEntry(JoinCounter.AMBIGUOUS_EVENTS, 1L);
   }
 
+  @Test
+  void requestsTheBarrierOfAMatchBeforeAnEarlierBarrierArrives() {
+    startJoin(1, false);
+    addMatchAndTick("p");
+    addMatchAndTick("q");
+    driver.advanceWallClockTime(Duration.ofMillis(250));
+    assertThat(requestedBarriers).as("one earlier barrier, and one per match").hasSize(3);
+
+    passRequestedBarrier();
+    assertThat(readOutputWithoutBarrier()).isEmpty();
+    passRequestedBarrier();
+    assertThat(readOutputWithoutBarrier()).containsExactly(formatOutput("a", "p", 1, 1, 0.1));
+    passRequestedBarrier();
+    assertThat(readOutputWithoutBarrier()).containsExactly(formatOutput("a", "q", 1, 1, 0.1));
+  }
+
+  @Test
+  void boundsTheRequestedBarriersDuringABacklog() {
+    startJoin(1, false);
+    int matchCount = JoinProcessor.MAX_AWAITED_BARRIER_COUNT + 2;
+    for (int index = 0; index < matchCount; index++) {
+      addMatchAndTick("p" + index);
+    }
+
+    assertThat(requestedBarriers).hasSize(JoinProcessor.MAX_AWAITED_BARRIER_COUNT);
+    assertThat(readOutput()).hasSize(matchCount);
+  }
+
+  /** The label is read after the barriers' requests, so none of them can release its match. */
+  @Test
+  void keepsAMatchThatCompletesAfterOverlappingBarriersHaveEndedItsWindow() {
+    startJoin(1, false);
+    sendScoredEvent("a", "late", 2);
+    for (int second = 0; second < WINDOW_SECONDS + 2; second++) {
+      driver.advanceWallClockTime(Duration.ofSeconds(1));
+    }
+    addMatchAndTick("p");
+    addMatchAndTick("q");
+    sendLabel("late", 1);
+    for (int count = requestedBarriers.size(); count > 0; count--) {
+      passRequestedBarrier();
+    }
+    assertThat(readOutputWithoutBarrier()).hasSize(2);
+
+    assertThat(readOutput()).containsExactly(formatOutput("a", "late", 2, 1, 0.2));
+  }
+
+  private void addMatchAndTick(String id) {
+    sendScoredEvent("a", id, 1);
+    sendLabel(id, 1);
+    driver.advanceWallClockTime(Duration.ofMillis(250));
+  }
+
   /** The result of the first event arrives {@code leadSeconds} before the second event. */
   @ParameterizedTest
   @ValueSource(ints = {-1, 1})

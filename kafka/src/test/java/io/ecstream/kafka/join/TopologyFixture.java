@@ -17,11 +17,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Queue;
+import java.util.function.Consumer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.streams.KeyValue;
 import org.apache.kafka.streams.StreamsConfig;
+import org.apache.kafka.streams.Topology;
 import org.apache.kafka.streams.TopologyTestDriver;
 import org.apache.kafka.streams.test.TestRecord;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +44,7 @@ abstract class TopologyFixture {
           .build();
 
   private final JoinCounters counters = new JoinCounters();
-  private final Queue<InputBarrier> requestedBarriers = new ArrayDeque<>();
+  final Queue<InputBarrier> requestedBarriers = new ArrayDeque<>();
   final List<String> skippedRecords = new ArrayList<>();
   @TempDir private Path directory;
   TopologyTestDriver driver;
@@ -51,6 +53,7 @@ abstract class TopologyFixture {
   boolean idsSpanStreams;
   boolean matchesStreams;
   EventFormat format = createFormat(JOB);
+  Consumer<Topology> extendTopology = _ -> {};
 
   /** The simulated duration of each step of a tick. */
   long stepNanos = 1;
@@ -93,8 +96,9 @@ abstract class TopologyFixture {
             skippedRecords::add,
             new DeadLetters("invalid", MAX_RECORD_BYTES),
             () -> nowNanos += stepNanos);
-    driver =
-        new TopologyTestDriver(JoinTopology.createTopology("join", options, services), settings);
+    Topology topology = JoinTopology.createTopology("join", options, services);
+    extendTopology.accept(topology);
+    driver = new TopologyTestDriver(topology, settings);
   }
 
   static EventFormat createFormat(JobDescription... jobs) {
@@ -176,14 +180,14 @@ abstract class TopologyFixture {
 
   /** Delivers a barrier that follows all records so far, and runs a tick. */
   void passBarrier() {
-    // The processor requested the first before these records. An expiry needs two later ones.
-    for (int count = 0; count < 2; count++) {
+    // The processor can have requested all before these records. An expiry needs two later ones.
+    for (int count = requestedBarriers.size() + 1; count > 0; count--) {
       sendToRepartitionTopic(null, requestedBarriers.remove().toBytes());
     }
     passRequestedBarrier();
   }
 
-  /** Delivers the barrier that was requested when the previous one arrived, and runs a tick. */
+  /** Delivers the earliest of the requested barriers, and runs a tick. */
   void passRequestedBarrier() {
     sendToRepartitionTopic(null, requestedBarriers.remove().toBytes());
     driver.advanceWallClockTime(Duration.ofMillis(250));
