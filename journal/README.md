@@ -16,7 +16,7 @@ Each entry records one decision: the problem, the options with their measurement
 ## The event path
 
 - [Dispatch before the commit](early-dispatch.md)
-- [What the fixes after 205fe471 cost on the event path](cost-of-the-loss-fixes.md)
+- [What the fixes after 205fe471 cost](cost-of-the-loss-fixes.md)
 - [The run as the unit of ingest](runs.md)
 - [Runs in scoring, and the drain of a backlog](run-bookkeeping.md)
 - [The order keeps a run as one span](order-spans.md)

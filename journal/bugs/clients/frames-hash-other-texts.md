@@ -5,4 +5,4 @@
 - **Cause:** The client relied on `str`, `pandas.factorize` and `str.strip`, none of which follows Java's rules. No shared test case had a hashed column.
 - **Fix:** A whole float is printed as an integer, and refused from the magnitude at which its type rounds, also in a Kafka record. A subclass gives its value. A dictionary indexes the texts, and Python strips Java's set of whitespace. Categories and label values use the same code.
 - **Test:** The hashed cases of `field-cases.json`, which run on a CSV, a record and a frame; `test_hashed_columns.py`.
-- **Cost:** A column of pandas' string type is indexed in Python and not in C; that was not measured. The affected values of a frame select other weights than before.
+- **Cost:** A column of pandas' string type is indexed with a dictionary, which [costs some time](string-columns-indexed-slowly.md). The affected values of a frame select other weights than before.
