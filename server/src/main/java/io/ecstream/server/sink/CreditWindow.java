@@ -23,7 +23,7 @@ import java.util.Queue;
  *       twice.
  *   <li>While scoring has stopped or the order is stale, there is no limit, because the backlog
  *       must absorb an outage. A flood would fill that backlog at once, and delay all later
- *       results. So a window that was full when scoring stopped grows at the earlier rate instead.
+ *       results. So a window that was full when scoring stopped first grows at the earlier rate.
  *   <li>The limit falls gradually, so that producers continue meanwhile.
  * </ul>
  */
@@ -66,6 +66,9 @@ final class CreditWindow {
 
   /** Outlasts a probe, and the bursts in which a flood's results leave. */
   private static final long FLOOD_TIMEOUT_NANOS = 1_000_000_000;
+
+  /** A failure can also fill the window, so the earlier rate may be below the load. */
+  private static final long MAX_FLOOD_STALL_NANOS = 3_000_000_000L;
 
   /** While the limit falls, producers get the remainder of the scoring rate. */
   private static final double DECREASE_PER_EVENT = 1.0 / 2;
@@ -113,9 +116,6 @@ final class CreditWindow {
   private double probeLimitCount = Double.POSITIVE_INFINITY;
 
   private long floodEndNanos;
-
-  /** Whether the window was full shortly before the latest result. */
-  private boolean isFlooded;
 
   private boolean isSuspended;
   private boolean followsOutage;
@@ -201,12 +201,12 @@ final class CreditWindow {
     // Sources may have committed without a limit before the start too.
     boolean wasSuspended = isSuspended || !hasPolled;
     hasPolled = true;
-    if (ratedCount > 0) {
-      updateFloodState(unscoredCount + scoredCount, nowNanos);
+    if (ratedCount > 0
+        && (double) (unscoredCount + scoredCount) > FULL_FRACTION * computeWindowCount()) {
+      floodEndNanos = nowNanos + FLOOD_TIMEOUT_NANOS;
     }
-    boolean isOutage = isOutage(nowNanos);
-    isSuspended = isOrderStale || (isOutage && !isFlooded);
-    limitCount += isOutage ? peakEventsPerNano * (double) elapsedNanos : 0;
+    isSuspended = isOrderStale || (isOutage(nowNanos) && !isFloodStalled(nowNanos));
+    limitCount += isFloodStalled(nowNanos) ? peakEventsPerNano * (double) elapsedNanos : 0;
     followsOutage =
         isSuspended || wasSuspended || (followsOutage && limitCount > computeTargetCount());
     double maxCount = (double) unscoredCount + computeWindowCount();
@@ -223,11 +223,11 @@ final class CreditWindow {
                 limitCount - decrease, computeTargetCount(), maxCount + backlogMarginCount);
   }
 
-  private void updateFloodState(long queuedCount, long nowNanos) {
-    if ((double) queuedCount > FULL_FRACTION * computeWindowCount()) {
-      floodEndNanos = nowNanos + FLOOD_TIMEOUT_NANOS;
-    }
-    isFlooded = nowNanos < floodEndNanos;
+  /** Returns whether a flood had filled the window when scoring stopped, if that was recently. */
+  private boolean isFloodStalled(long nowNanos) {
+    return isOutage(nowNanos)
+        && progressNanos < floodEndNanos
+        && nowNanos - progressNanos < MAX_FLOOD_STALL_NANOS;
   }
 
   private boolean isOutage(long nowNanos) {
@@ -252,7 +252,7 @@ final class CreditWindow {
     double decay = StrictMath.exp(-elapsedNanos / (MEMORY_TARGETS * getTargetNanos()));
     // Until the missed commits are scored no rate is measured, which shows no loss of capacity.
     boolean isRateKnown =
-        !isOrderStale && scoredOffset >= missedEndOffset && !(isFlooded && isOutage(nowNanos));
+        !isOrderStale && scoredOffset >= missedEndOffset && !isFloodStalled(nowNanos);
     peakEventsPerNano = Math.max(eventsPerNano, peakEventsPerNano * (isRateKnown ? decay : 1));
     idleNanos =
         Math.min(

@@ -171,6 +171,12 @@ final class FloodTest {
   }
 
   @Test
+  @ExpectedFailure("a stall of scoring of over 3 s admits a flood into the order")
+  void quietProducerRegainsItsLatencyAfterAnOutageOfScoring() {
+    quietProducerRegainsItsLatencyAfterAStallOfScoring(3500, 1);
+  }
+
+  @Test
   void floodKeepsItsRateWhereSlowDisksCauseTheLatency() {
     FloodedCluster run = new FloodedCluster(1, UNREACHED_BACKLOG_BYTES);
     for (SimulatedNode node : run.cluster.getNodes(NodeRole.SOURCE)) {

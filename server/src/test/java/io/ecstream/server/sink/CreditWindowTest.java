@@ -182,9 +182,32 @@ final class CreditWindowTest {
     runFor(1000);
     long startOffset = endOffset;
 
-    runFor(60_000);
+    runFor(1500);
 
-    assertThat(endOffset - startOffset).isBetween(60_000 * 800L, 60_000 * 1100L);
+    assertThat(endOffset - startOffset).isBetween(1500 * 800L, 1500 * 1100L);
+  }
+
+  @Test
+  void aLongOutageLiftsTheLimitAfterAFloodToo() {
+    runFor(3000);
+    capacityPerMilli = 0;
+    runFor(3100);
+
+    assertThat(window.getCreditEndOffset()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void aBurstBeforeAnIdlePeriodDoesNotLimitALaterOutage() {
+    offeredPerMilli = 0;
+    offeredCount = 200_000;
+    runFor(15_000);
+    assertThat(scoredOffset).isEqualTo(offeredCount);
+
+    capacityPerMilli = 0;
+    offeredCount += 100_000;
+    runFor(500);
+
+    assertThat(endOffset).isEqualTo(offeredCount);
   }
 
   @Test
