@@ -53,6 +53,38 @@ Received and committed rates in the first 4 s after that pause, one run each. A 
 
 So at this lag the unchanged build barely outran its input. No run with counters repeated the 4.5 million/s, whose lag grew to 140 million, so the two causes' shares in that run are not measured.
 
+## Against 205fe471
+
+Six runs in this order, each on a new cluster of 400 processors. The fix is commit 1f93d32b, which also has other changes, among them early dispatch with two sources. The host withheld up to 10 cores at times.
+
+```sh
+git apply experiments/overload/subscriber-pause.patch
+load='--rate {overload} --warm-up-rate {sustained} --warm-up 4 --duration 60'
+experiments/overload/measure-delivery --first-rate 8e6 --row-seconds 12 "$load" \
+  "$load -Dpause.at.seconds=6 -Dpause.millis=10000" '--rate 6000000 --warm-up 3 --duration 5'
+```
+
+Each run finds its sustained rate, and offers 1.7 times that twice. In the second overload, the subscriber reads nothing for 10 of the 60 s. Lags are those at 60 s, in million results.
+
+| Build | Sustained | Output | Lag | Steal | Output with the pause | Lag | Steal | p99.9 at 6 million/s afterwards, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 205fe471 | 7.0 | **6.44** (92%) | 100 | 2.5 | **4.56** (65%) | 149 | 3.6 | **322** |
+| Fix | 5.5, at a steal of 6.6 | 7.98 | 2 | 3.2 | 8.11 | 3 | 0.4 | 80 |
+| 205fe471 | 7.5 | 7.29 (97%) | 63 | 0.1 | **6.25** (83%) | 74 | 0.7 | 66 |
+| Fix | 8.0 | **7.51** (94%) | 1 | 4.8 | **7.45** (93%) | 24 | 0.3 | 102 |
+| 205fe471 | 8.0 | 8.01 (100%) | 1 | 3.2 | **5.34** (67%) | 73 | 2.0 | 92 |
+| Fix | 8.5 | 9.36 (110%) | 3 | 0.0 | 8.27 (97%) | 1 | 1.1 | 60 |
+
+- **One of the fix's three runs missed 95%,** with and without the pause. Without it, the subscriber was current, and the commits fell as the steal rose to 8 cores.
+  With it, the checker of predictions used 0.88 cores and waited for one during the rest of the time, so the subscriber itself was the limit.
+- The fix's first run proves little, because steal lowered its sustained rate and so its load. Its outputs are 94 and 95% of 8.5 million/s.
+- 205fe471 fell behind without any pause in two runs, and then received 4.7 to 5.8 million/s of 8.5 for a time. The fix did not fall behind, so only the pause exercised it.
+- In each 12 s after the pause, the fix delivered 8.0 to 11.8 million/s, and always more than it committed. 205fe471 delivered 3.9 to 10.4.
+- In the 12 s around the pause, the fix committed 8.1, 8.3 and 8.7 million/s, so the absent subscriber throttled nobody.
+- Every accepted event got its result after each overload. The generator abandons the events that are unsent 10 s after its schedule, so the producers' own backlog was not drained.
+
+The faster machine, which sustains 11.7 million/s, was not available. A subscriber with a filter has its own scans, and was not measured.
+
 ## Not built
 
 - **A credit that follows delivery.** It would let any fast reader of an old backlog throttle all producers to the read rate of a sink's disk. It also would not raise the rate of delivery, which was the defect.
