@@ -6,3 +6,4 @@
 - **Fix:** The reader records which ids are empty, and those rows get no key.
 - **Tests:** `SkippedRowsTest.indexesNoKeyOfACommittedRowWhoseNewIdIsEmpty` and `indexesNoKeyOfACommittedRowWhoseAddedIdColumnIsEmpty`, with real nodes.
 - **Cost:** One range in the heap per run of empty ids. An existing index keeps such keys until it is rebuilt.
+- **Still open, found by an independent model tester:** If the ids of those rows are filled in later, `produce` refuses the file and advises `--skip-committed`, which finds no keys and repeats the rows. Commit 205fe471 does so too. A refusal needs a cursor that records rows without ids (`repeatsNoCommittedRowWhoseEmptyIdIsFilledIn`, an expected failure).

@@ -8,3 +8,6 @@
 - **Cost:** The first run of an input without ids reads the pages and updates one. Inputs that an earlier release sent are unknown until `produce` runs on them again. Without `--skip-committed`, the input is only named, like any other that the index lacks.
 - **Failed attempt:** Without the condition on the features, inputs of unrelated jobs caused refusals.
 - **Rejected:** Listing the producer ids, which needs the administrator's certificate.
+- **Regression, found by an independent model tester:** The entries were at first in the pages of the inputs with ids. `produce` of commit 205fe471 parses the cursor of each input there that its index lacks, and cannot read that of an input without ids that has unused columns. So one such input made it refuse unrelated files with ids.
+  The entries now have their own pages, which only a file without ids under an earlier job's columns reads (`SkippedRowsTest.omitsAnInputWithoutIdsFromThePagesThatEarlierReleasesRead`). Indexing such an input still enters it in the other pages.
+- **Limit:** An input that lacks the new id column cannot be read, and so not indexed, until that column is added with empty values (`indexesAnInputWithoutTheNewIdColumnOnceThatIsAddedEmpty`).

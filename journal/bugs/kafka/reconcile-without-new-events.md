@@ -8,3 +8,4 @@
 - **Cost:** One producer id per reconciliation. If a restore discards a reconciliation and no result, the export can continue without a new one; a later reconciliation then needs `--abandon-lost-events`, although it repeats nothing.
 - **Rejected:** Storing the token of the export's first transaction after the reconciliation. That adds state to every writer, and does not cover the abandoned records.
 - **Limit, from the code:** The first check reads only the reconciliations of the same position, so not those of a subscription with another name.
+- **Still open:** An independent model tester showed the refusal under "Cost" on real processes. It repeated no result with `--abandon-lost-events` (`reconcilesAfterARestoreHasDiscardedAReconciliationAndNoResult`, an expected failure).

@@ -9,3 +9,4 @@
 - **Cost:** A return to an earlier host in another zone needs `cluster resize --record-zones` first. The log holds up to 32 hosts per member; a full list stands for every host.
 - **Rejected:** Requiring that command for every move to another zone. A restore on hosts that group the nodes differently could then start no sink to take the command.
 - **Limits, from the code:** Hosts that a member left before version 7 are unknown. If a corrected member really moves into the zone with which it was wrongly labelled, the outdated file agrees with the log, and still starts it on its old machine (`anOutdatedFileStartsNoMemberThatHasMovedIntoItsWrongZone`, an expected failure). Refusing that needs a request that confirms a host, which `--record-zones` does not.
+- **Regression, found by an independent model tester:** At an intended return to a former host, the node advised `--record-zones` with its file. That command refuses a file that has a member on another than its recorded host, so the advice failed. The message now names the host and the zone that the file must have (`aMemberReturnsToAFormerHostWithItsRecordedZone`).

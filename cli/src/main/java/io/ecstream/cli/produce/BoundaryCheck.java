@@ -65,20 +65,12 @@ final class BoundaryCheck {
     this.producerId = producerId;
     this.errors = errors;
     pages = new BoundaryPages(registry);
-    List<String> otherIds = new ArrayList<>();
+    List<String> otherIds = listUnkeyedInputs(layout);
     pages
         .getBoundariesByProducer()
         .forEach(
             (inputId, boundaries) -> {
-              if (inputId.equals(producerId)) {
-                return;
-              }
-              if (boundaries.isUnkeyed()) {
-                // Its rows may have had this input's id column before a job update named it.
-                if (boundaries.mayOverlap(layout)) {
-                  otherIds.add(inputId);
-                }
-              } else {
+              if (!inputId.equals(producerId)) {
                 var target = boundaries.hasKeyHashes() ? boundariesByKey : boundariesByFields;
                 target.put(boundaries.firstHash(), new Boundary(inputId, 0));
                 target.put(boundaries.lastHash(), new Boundary(inputId, boundaries.rowCount() - 1));
@@ -86,6 +78,24 @@ final class BoundaryCheck {
               }
             });
     absentInputs = session.listAbsentInputs(otherIds, pages::getFinalProgress);
+  }
+
+  /** Returns the inputs without keys whose rows may have had the id column of {@code layout}. */
+  private List<String> listUnkeyedInputs(InputLayout layout) throws InterruptedException {
+    List<String> inputIds = new ArrayList<>();
+    if (layout.hasLayoutWithoutIds()) {
+      BoundaryPages.fetchUnkeyedPages(registry)
+          .getBoundariesByProducer()
+          .forEach(
+              (inputId, boundaries) -> {
+                if (!inputId.equals(producerId)
+                    && !pages.getBoundariesByProducer().containsKey(inputId)
+                    && boundaries.mayOverlap(layout)) {
+                  inputIds.add(inputId);
+                }
+              });
+    }
+    return inputIds;
   }
 
   /** Names the newest inputs that have committed events which the index lacks. */
@@ -167,17 +177,13 @@ final class BoundaryCheck {
 
   /** Returns whether any machine has recorded keys of this input. */
   boolean hasRecordedKeys() {
-    Boundaries boundaries = pages.getBoundariesByProducer().get(producerId);
-    return boundaries != null && !boundaries.isUnkeyed();
+    return pages.getBoundariesByProducer().containsKey(producerId);
   }
 
   /** Returns whether a run of this input has started and not ended, so that it may still send. */
   boolean hasUnfinishedRun() {
     Boundaries boundaries = pages.getBoundariesByProducer().get(producerId);
-    return boundaries != null
-        && boundaries.hasKeyHashes()
-        && !boundaries.isUnkeyed()
-        && boundaries.finalProgress() == null;
+    return boundaries != null && boundaries.hasKeyHashes() && boundaries.finalProgress() == null;
   }
 
   void commitBoundaries(Boundaries boundaries) throws InterruptedException {

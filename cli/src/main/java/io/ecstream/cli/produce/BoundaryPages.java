@@ -44,10 +44,6 @@ final class BoundaryPages {
           && layout.lacksIdColumnUnder(firstHash)
           && layout.epochs.contains((int) lastHash);
     }
-
-    boolean isUnkeyed() {
-      return rowCount == 0 && hasKeyHashes;
-    }
   }
 
   private static final int FORMAT_VERSION = 16;
@@ -57,6 +53,9 @@ final class BoundaryPages {
 
   private static final String PAGE_ID_PREFIX = InputRegistry.ID_PREFIX + "ranges-";
 
+  /** Earlier releases fail at the cursor of an input without ids, and do not read these pages. */
+  private static final String UNKEYED_PAGE_ID_PREFIX = PAGE_ID_PREFIX + "unkeyed-";
+
   /** Format versions 13 and 14 have this many first and last hashes, padded with zeros. */
   private static final int EARLIER_HASH_COUNT = 4;
 
@@ -64,17 +63,23 @@ final class BoundaryPages {
   private static final Map<Integer, Integer> EARLIER_SUFFIX_BYTES = Map.of(13, 0, 14, 206);
 
   private final InputRegistry registry;
+  private final String pageIdPrefix;
   private final Map<String, Boundaries> boundariesByProducer = new LinkedHashMap<>();
   private final Map<String, Integer> pageIndexesByProducer = new HashMap<>();
 
   /** The pages before this one take no new entry. */
   private int openPageIndex;
 
-  /** Fetches every page. */
+  /** Fetches every page of the inputs with ids. */
   BoundaryPages(InputRegistry registry) throws InterruptedException {
+    this(registry, PAGE_ID_PREFIX);
+  }
+
+  private BoundaryPages(InputRegistry registry, String pageIdPrefix) throws InterruptedException {
     this.registry = registry;
+    this.pageIdPrefix = pageIdPrefix;
     for (int pageIndex = 0; ; pageIndex++) {
-      CommittedState page = registry.fetchUnlessDeleted(PAGE_ID_PREFIX + pageIndex);
+      CommittedState page = registry.fetchUnlessDeleted(pageIdPrefix + pageIndex);
       if (page != null && page.cursor().isEmpty()) {
         break;
       }
@@ -89,6 +94,11 @@ final class BoundaryPages {
         }
       }
     }
+  }
+
+  /** Fetches every page of the entries from {@link Boundaries#createUnkeyed}. */
+  static BoundaryPages fetchUnkeyedPages(InputRegistry registry) throws InterruptedException {
+    return new BoundaryPages(registry, UNKEYED_PAGE_ID_PREFIX);
   }
 
   /** Returns the entries, oldest first. */
@@ -106,7 +116,7 @@ final class BoundaryPages {
     for (int pageIndex = pageIndexesByProducer.getOrDefault(producerId, openPageIndex);
         !boundaries.equals(boundariesByProducer.get(producerId));
         pageIndex++) {
-      String pageId = PAGE_ID_PREFIX + pageIndex;
+      String pageId = pageIdPrefix + pageIndex;
       if (registry.fetchUnlessDeleted(pageId) == null) {
         continue;
       }

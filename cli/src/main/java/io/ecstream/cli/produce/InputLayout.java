@@ -291,6 +291,10 @@ final class InputLayout {
     return String.join("\n", names.stream(), names.eventId(), names.label()).hashCode();
   }
 
+  boolean hasLayoutWithoutIds() {
+    return !inputLayouts.stream().allMatch(InputLayout::hasIdColumn);
+  }
+
   /** Returns whether the input has no id column under the column names of {@code namesHash}. */
   boolean lacksIdColumnUnder(long namesHash) {
     return inputLayouts.stream()

@@ -15,7 +15,7 @@ record UnkeyedInputRecorder(
   @Override
   public long startRun() throws InterruptedException {
     try {
-      BoundaryPages pages = new BoundaryPages(registry);
+      BoundaryPages pages = BoundaryPages.fetchUnkeyedPages(registry);
       if (!pages.getBoundariesByProducer().containsKey(producerId)) {
         pages.commitBoundaries(producerId, Boundaries.createUnkeyed(layout));
       }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.launcher.LocalCluster;
+import io.ecstream.testing.ExpectedFailure;
 import java.nio.file.Path;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
@@ -87,6 +88,28 @@ class ExportRestoreTest extends KafkaFixture {
     runSuccessfully(listExportArguments("--reconcile"));
 
     assertThat(listEventIds(exportRemainingResults())).containsExactly(0L, 7L);
+  }
+
+  @Test
+  @ExpectedFailure("an export that continues after a restore does not commit the marker again")
+  void reconcilesAfterARestoreHasDiscardedAReconciliationAndNoResult(
+      @TempDir Path firstBackup, @TempDir Path secondBackup) throws Exception {
+    produceEvents(1, ByteString.EMPTY);
+    exportRemainingResults();
+    createBackup(firstBackup);
+    runSuccessfully(listExportArguments("--reconcile"));
+    restoreBackup(firstBackup);
+    sendAndImportEvent(7);
+    exportRemainingResults();
+    createBackup(secondBackup);
+    sendAndImportEvent(8);
+    exportRemainingResults();
+
+    restoreBackup(secondBackup);
+    runSuccessfully(listImportArguments("--until-end", "--producer-id=" + inputTopic));
+    runSuccessfully(listExportArguments("--reconcile"));
+
+    assertThat(listEventIds(exportRemainingResults())).containsExactly(0L, 7L, 8L);
   }
 
   private void sendAndImportEvent(long eventId) throws Exception {

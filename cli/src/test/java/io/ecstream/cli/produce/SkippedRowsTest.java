@@ -1,5 +1,6 @@
 package io.ecstream.cli.produce;
 
+import static io.ecstream.cli.CommandResult.runCommand;
 import static io.ecstream.cli.CommandResult.runForFailure;
 import static io.ecstream.cli.CommandResult.runSuccessfully;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -320,6 +321,47 @@ class SkippedRowsTest {
 
     assertThat(produceFromPipe(writeFile("t_box,t T2,6 T3,7"))).isZero();
     assertThat(listIdsAndLabels()).hasSize(3).doesNotContain("T2:").contains("T3:");
+  }
+
+  /** An earlier release parses the cursor of each input in those pages, and fails at version 17. */
+  @Test
+  void omitsAnInputWithoutIdsFromThePagesThatEarlierReleasesRead() throws Exception {
+    updateJob("t4", "");
+    Path input = writeFile("t4_date,t4 2024-03-04,635");
+    runSuccessfully("produce", config, "--producer-id=without-ids", input);
+
+    ClientConfig clientConfig = ClientConfigs.create(cluster.getCluster().getConfig());
+    try (ProducerInspector inspector = new ProducerInspector(clientConfig)) {
+      BoundaryPages pages = new BoundaryPages(new InputRegistry(clientConfig, inspector));
+      assertThat(pages.getBoundariesByProducer()).doesNotContainKey("without-ids");
+    }
+  }
+
+  @Test
+  void indexesAnInputWithoutTheNewIdColumnOnceThatIsAddedEmpty() throws IOException {
+    updateJob("t5", "");
+    Path input = writeFile("t5 645 6");
+    runSuccessfully("produce", config, input);
+    updateJob("t5", "event_id: t5_box");
+    Path laterInput = writeFile("t5_box,t5 T51,7");
+    runForFailure("produce", config, SKIP, laterInput);
+
+    runSuccessfully("produce", config, rewriteFile(input, "t5_box,t5 ,645 ,6"));
+    runSuccessfully("produce", config, SKIP, laterInput);
+    assertThat(listIdsAndLabels()).containsExactly("0:", "1:", "T51:");
+  }
+
+  @Test
+  @ExpectedFailure("the cursor does not show that committed rows had no id, and so have no key")
+  void repeatsNoCommittedRowWhoseEmptyIdIsFilledIn() throws Exception {
+    updateJob("t6", "");
+    Path input = writeFile("t6 655 6");
+    runSuccessfully("produce", config, input);
+    runSuccessfully("produce", config, rewriteFile(input, "event_id,t6 ,655 ,6 T63,7"));
+
+    rewriteFile(input, "event_id,t6 T61,655 T62,6 T63,7");
+    runCommand("produce", config, SKIP, input);
+    assertThat(listIdsAndLabels()).containsExactly("0:", "1:", "T63:");
   }
 
   @Test

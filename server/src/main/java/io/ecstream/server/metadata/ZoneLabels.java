@@ -53,6 +53,17 @@ final class ZoneLabels {
     if (!lacksOwnZone && keepsGrouping(listComparableMembers())) {
       return Optional.empty();
     }
+    if (returnsWithOtherZone() && hasFileZone(startingMember)) {
+      // --record-zones refuses a file that has the member on another than its recorded host.
+      return Optional.of(
+          "cluster.yaml moves %s back to host %s in zone '%s', but the cluster has recorded %1$s in '%s' on host %s, so the file may precede a correction of zones. If the move is intended, run 'ecstream cluster resize DIR --record-zones' with a copy of this file that has %1$s on host %5$s in zone '%3$s', and start this node again"
+              .formatted(
+                  startingMember.getId(),
+                  Members.getHost(getFileMember(startingMember)),
+                  getFileZone(startingMember),
+                  startingMember.getZone(),
+                  Members.getHost(startingMember)));
+    }
     return Optional.of(
         "the zones in cluster.yaml are not those that the cluster has recorded: %s; start this node with the recorded zones, or first record those of this file with 'ecstream cluster resize DIR --record-zones'"
             .formatted(
@@ -104,9 +115,14 @@ final class ZoneLabels {
 
   private boolean takesOwnZone() {
     return hasMoved()
-        && (hasRecordedZone(startingMember)
-            || !mayBeFormerHost(Members.getHost(getFileMember(startingMember))))
+        && !returnsWithOtherZone()
         && streamMembers().filter(this::isOnRecordedHost).allMatch(this::hasRecordedZone);
+  }
+
+  private boolean returnsWithOtherZone() {
+    return hasMoved()
+        && !hasRecordedZone(startingMember)
+        && mayBeFormerHost(Members.getHost(getFileMember(startingMember)));
   }
 
   private List<Member> listComparableMembers() {

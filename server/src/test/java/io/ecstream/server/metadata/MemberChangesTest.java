@@ -325,6 +325,8 @@ class MemberChangesTest {
     assertThat(getMembership().getMembersList()).isEqualTo(moved);
 
     assertThat(tryOpenSession("source-a", original, ClusterVersion.V7)).isFalse();
+    assertThat(driver.state.getSession("source-a").getRefusal())
+        .contains("a copy of this file that has source-a on host third in zone 'zone-a'");
     assertThat(applyCommand("sink-a", createZoneRequest(original))).isEqualTo(Outcome.APPLIED);
     assertThat(tryOpenSession("source-a", original, ClusterVersion.V7)).isTrue();
     assertThat(getMembership().getMembersList()).isEqualTo(original);
