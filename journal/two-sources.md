@@ -92,3 +92,64 @@ Its cost: a flood that follows a load near the capacity fills the processors' li
   Skipping it after a pause, or after a commit of mostly duplicates, gained almost nothing. Skipping it while a record has waited 50 ms gives 35% and 36,000, so most of that cost remains; 25 ms gave 28% and 39,000, but would skip a sixth of the fleet's runs.
   On a second fleet, the slowest 1% was 161 with the rule of 50 ms and 263 without it, in alternate turns of one run.
 - **`lookahead` for two sources at any label share** failed four cases of `CongestionTest`, whose links cannot carry the labelled rows.
+
+## The table after the changes
+
+The turns with the steady credit in the second run: 377,668 requests. The sources lost 1.1 and 1.9 cores to steal, the sinks 2.1 and 0.6, and the checker 1.8. They computed on 2.9, 2.3, 1.7 and 1.6 cores, and sent 141, 83, 15 and 35 MB/s.
+That run had a median of 54 and a p99.9 of 225 over all its turns; sockets had 40 and 350 directly afterwards.
+
+| Phase | Half have finished | 90% | 99% | The last | The typical request | The slowest 1% |
+| --- | --- | --- | --- | --- | --- | --- |
+| `queue` | 5 | 10 | 24 | 88 | 5 | 16 |
+| for credit | | | | | 0 | 2 |
+| `store` | 13 | 39 | 86 | 137 | 14 | 67 |
+| the local disk | 2 | 7 | 28 | 74 | 2 | 19 |
+| `commit` | 14 | 35 | 66 | 147 | 15 | 63 |
+| From the commit to the results | 7 | 16 | 60 | 123 | 7 | 63 |
+| Total | 41 | 95 | 184 | 284 | 41 | 209 |
+
+The last are now last because of slower machines: a request meets a stall in each of three phases, and each is about as short as the timeout of its hedge.
+
+## Against 205fe471 and sockets
+
+A second, calmer fleet, on which one sink lost over 4 cores to steal most of the time, and the other about 2. Each run lasted 30 s after 12 s of warm-up, in the order of the rows. The new build is f25a7dcb.
+
+| Round | Sockets: p50 | p99.9 | 205fe471: p50 | p99.9 | New: p50 | p99.9 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 36 | 127 | 42 | 128 | 34 | 120 |
+| 2 | 24 | 68 | 46 | 139 | 38 | **272** |
+| 3 | 33 | 149 | 66 | 181 | 48 | 144 |
+| 4 | 34 | 298 | 46 | 163 | 35 | 129 |
+| 5 | 33 | 97 | 36 | 109 | 49 | **496** |
+
+**The limit is missed in two of five runs, where 205fe471 met it in all five.** In both, a source lost 2 to 3 cores for about 2 s, and no request waited for credit: the mean of `queue` stayed below 9.
+To see whether the new build handles such an episode worse, one source was stopped for two thirds of 1.5 s, in stalls of 25 on average, once in each turn of 6 s. Four consecutive turns had the same stalls.
+
+| Variant | The worst latency of each turn | Their mean | Median | The slowest 1% of the traced requests: for credit | After the commit |
+| --- | --- | --- | --- | --- | --- |
+| 205fe471's flow control | 229, 164, 285, 243, 210, 213, 374 | 245 | 76 | 155 | 41 |
+| The steady credit | 211, 266, 224, 183, 264, 234, 170, 258 | 226 | 74 | 0 | 71 |
+| And early dispatch | 261, 221, 196, 237, 222, 285, 199, 265 | 236 | 74 | 19 | 60 |
+| And `lookahead`, as built | 253, 192, 292, 310, 327, 212, 257, 299 | 268 | 63 | 0 | 101 |
+
+Every variant misses 200 in such an episode, and its acknowledgements do too: their p99.9 was 235 over the run. So the old build probably met no such episode in its five runs.
+`lookahead` gains 11 at the median, and may cost 30 in the tail while both sinks lack cores, which is within the spread of these turns. It was kept.
+
+### Three sources through each fault
+
+The same fleet with a third source, one run of each half. A cell has the worst latency until the next fault, 7 to 9 s later. The first four rows ran on f25a7dcb with the trace, and the others on f52857d0.
+205fe471 did not run here; on [earlier fleets](separate-machines.md#the-users-load-commit-fbb6726d), with `freight` rows, 20 and 21 of the 36 were late, by up to 2,726.
+
+| Fault | Source | Sink | Controllers |
+| --- | --- | --- | --- |
+| Pause, 100 ms | **269** | 187 | Leader **229**; follower 162 |
+| Pause, 2 s | **281** | **225** | Leader 198; follower 157 |
+| Stutter | **258** | **283** | Leader **246**; follower **255** |
+| Kill and restart | **214** | 139 | Leader **248**; follower **248** |
+| Partition | **617** | 102 | 169; 154; 111 |
+| 1% loss | 110 | 107 | **222**; 112; 100 |
+| A tenth of the bandwidth | **216** | 104 | 103; 93; 87 |
+| Slow disk | 160 | 92 | 104; 97; 94 |
+
+14 of 36 are late. The two runs had a p99.9 of 225 and 439. The source's partition stopped the output for 435, which suggests one of the sinks' two waits of 400 before a hedge.
+That is not established: 144 simulated partitions, also partial ones, beside stalled sinks had a worst latency of 153.
