@@ -153,3 +153,27 @@ The same fleet with a third source, one run of each half. A cell has the worst l
 
 14 of 36 are late. The two runs had a p99.9 of 225 and 439. The source's partition stopped the output for 435, which suggests one of the sinks' two waits of 400 before a hedge.
 That is not established: 144 simulated partitions, also partial ones, beside stalled sinks had a worst latency of 153.
+
+## Sixteen sources
+
+Question 4, on the layout of [the earlier fleets](separate-machines.md#sixteen-sources): 356 cores. A source and, 12 s later, a training sink pause for 2 s. The new build is 78a07dac with the trace. The builds took turns, for 36 to 42 s each.
+
+| Million events/s | Sockets: p50 | p99.9 | 205fe471: p50 | p99.9 | New: p50 | p99.9 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 10 | 24 | 72 | 43; 54; 42 | 128; 173; 131 | 44; 51; 43 | 131; 147; 106 |
+| 15 | 36 | 65 | 68 | **230** | 64 | **280** |
+
+Both builds meet 200 at 10 million, and no backlog remained. This fleet was calm, so it does not show whether the steady credit ends the collapses of the noisy ones.
+At 15 million, one sink lost 4.2 cores to steal and fell behind for both runs. Its partner decoded their quarter alone, with 0.64 cores in its role thread, and the busiest source sent 237 MB/s.
+
+Four more runs at 10 million are void, two of each build: the driver started 21 s late on some machines, so the next run's set-up stopped most processors before their end.
+
+## What stands in the way
+
+- **Two sources and a stall.** The table after the changes has no wait for the product's own limits left. A request at a stalled source waits for its producer's hedge, 25 plus twice the usual latency, and its copy then waits for the same stalled source or for a sink.
+  Sending every request and every copy twice would remove those timeouts, but double the bytes on links that carry only 90 to 140 MB/s under steal.
+- **`commit`** is the longest phase of a typical request, 14 to 24 for six hops and a sync. A source has one proposal in flight, so a run also waits for the one before it. That was not changed.
+- **One window** in place of the four was not built. The steady credit is a fifth part, and the window's allowance for stalls may now be redundant; that was not tried.
+- **A flood with five or more sources** still keeps 180 ms of events in front of a quiet producer. A shorter window was not tried on real processes, although the steady credit removes one reason for the long one.
+
+These runs took 336 core-hours.

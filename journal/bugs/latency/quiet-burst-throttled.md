@@ -8,4 +8,4 @@
 - **Test:** `FloodTest.burstsOfAQuietProducerDoNotWaitAtTheSource`, and the two cases on unused shares in `RunBuilderTest`.
 
 **Later,** that test failed in 4 of 120 seeds: a burst of four requests exceeded what was left of 500 ms of the share. With a time constant of 1 s it fails in none, and it now runs 40 seeds.
-A joining flood's head start doubles with it.
+A joining flood's head start doubles with it, so two cases of `RunBuilderTest` wait 2 and 3 s longer for that expiry.

@@ -21,14 +21,16 @@ final class SteadyCreditTest {
   @BeforeEach
   void carrySteadyLoad() {
     credit.setPacedSourceCount(2);
-    runFor(3000, LOAD_PER_MILLI, 2 * LOAD_PER_MILLI);
+    runFor(3000, LOAD_PER_MILLI, LOAD_PER_MILLI * 5 / 4);
   }
 
   @Test
   void aStallOf400MillisThrottlesNothing() {
-    runFor(400, LOAD_PER_MILLI, 0);
+    for (int millis = 0; millis < 400; millis++) {
+      runFor(1, LOAD_PER_MILLI, 0);
 
-    assertThat(waitingCount).isZero();
+      assertThat(waitingCount).as("after %d ms", millis).isZero();
+    }
   }
 
   @Test
