@@ -9,8 +9,9 @@ The time was in the stage `queue`, and stopping nodes on one machine did not rep
 2. What do no credit at all, early dispatch and `lookahead` each gain there?
 3. With the resulting change, does that layout stay within the limit, in turn with 205fe471 and with plain sockets? Do 3 sources through each fault?
 4. Do 16 sources carry 10 million events/s through the pause of a source and a sink, and does every backlog drain?
+5. Does the final build, whose credit and delivery changed after the first comparison, meet the limit on another fleet?
 
-Questions 1 to 3 need the layout itself, 148 cores, and 8 more for the third source.
+Questions 1 to 3 and 5 need the layout itself, 148 cores, and 8 more for the third source.
 
 ## Method
 
