@@ -136,6 +136,21 @@ To see whether the new build handles such an episode worse, one source was stopp
 Every variant misses 200 in such an episode, and its acknowledgements do too: their p99.9 was 235 over the run. So the old build probably met no such episode in its five runs.
 `lookahead` gains 11 at the median, and may cost 30 in the tail while both sinks lack cores, which is within the spread of these turns. It was kept.
 
+### The final build on a third fleet
+
+Commit 64c01f33. Here the sources had the steal, and the sinks were calm. The order was sockets, the new build, 205fe471. The limit is 200, or 1.25 times the sockets' p99.9 if that is higher.
+
+| Round | Sockets: p50 | p99.9 | New: p50 | p99.9 | Steal at the sources | 205fe471: p50 | p99.9 | Steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 41 | 851 | 39 | 105 | 1.7; 0.7 | 58 | 287 | 1.5; 1.6 |
+| 2 | 29 | 406 | 44 | 186 | 2.5; 1.3 | 40 | 138 | 0.7; 0.9 |
+| 3 | 35 | 724 | 32 | 95 | 0.4; 0.5 | 51 | 229 | 2.1; 0.8 |
+| 4 | 31 | 282 | 48 | **772** | 3.6; 1.7 | 44 | 118 | 1.8; 0.3 |
+| 5 | 23 | 104 | 48 | 153 | 2.4; 0.3 | 48 | **502** | 0.8; 1.4 |
+
+The new build is below 200 in four runs, and 205fe471 in two. In the late run, both sources lost 3.4 to 4.3 cores for 4 s. The last median is 2.1 times that of sockets. The warm-up runs of 10 s had a p99.9 of 170, and 492 for 205fe471.
+Over both fleets each build was below 200 in seven of ten runs, so **these runs do not show a better tail**; the steal of a run decides more than the build. The median of the medians fell from 46 to 42.
+
 ### Three sources through each fault
 
 The same fleet with a third source, one run of each half. A cell has the worst latency until the next fault, 7 to 9 s later. The first four rows ran on f25a7dcb with the trace, and the others on f52857d0.
@@ -169,12 +184,28 @@ At 15 million, one sink lost 4.2 cores to steal and fell behind for both runs. I
 
 Four more runs at 10 million are void, two of each build: the driver started 21 s late on some machines, so the next run's set-up stopped most processors before their end.
 
+## A flood at eight sources
+
+`experiments/overload/measure-sources 8` on an idle 32-core machine, at 78a07dac with the trace. 10 million events/s follow a steady 6 million. No result was wrong or missing. A cell lists every run.
+
+| Window; refill period | Output in the first 4 s, million/s | In the next 10 s | The quiet producer's worst latency in the first 4 s | In the next 10 s | Late seconds of those 10 |
+| --- | --- | --- | --- | --- | --- |
+| **180; 75, as built** | 6.2; 6.0; 6.2 | 8.2; 7.8; 8.2 | 573; 563; 587 | 239; 266; 243 | 10; 10; 10 |
+| The same without the steady credit | 6.8; 6.3 | 8.2; 7.8 | 376; 369 | 237; 260 | 10; 10 |
+| 120; 75 | 6.2 | 8.3 | 586 | 233 | 1 |
+| 100; 45 | 6.0 | 8.4 | 579 | 209 | 1 |
+| 80; 30 | 5.5 | 8.0 | 663 | 196 | 0 |
+
+- **The steady credit costs a quiet producer 200 ms in a flood's first seconds.** Probably the flood's requests take the cores, the output falls below the steady rate, and the flood gets the credit that is meant for the earlier load.
+  Discarding the steady rate at any throttling should end that, and was not tried.
+- **A shorter window lowers the settled delay at the same output.** None was adopted: each has one run, and each leaves less room for draining a backlog on a noisy fleet, which was not measured.
+
 ## What stands in the way
 
 - **Two sources and a stall.** The table after the changes has no wait for the product's own limits left. A request at a stalled source waits for its producer's hedge, 25 plus twice the usual latency, and its copy then waits for the same stalled source or for a sink.
   Sending every request and every copy twice would remove those timeouts, but double the bytes on links that carry only 90 to 140 MB/s under steal.
 - **`commit`** is the longest phase of a typical request, 14 to 24 for six hops and a sync. A source has one proposal in flight, so a run also waits for the one before it. That was not changed.
 - **One window** in place of the four was not built. The steady credit is a fifth part, and the window's allowance for stalls may now be redundant; that was not tried.
-- **A flood with five or more sources** still keeps 180 ms of events in front of a quiet producer. A shorter window was not tried on real processes, although the steady credit removes one reason for the long one.
+- **A flood with five or more sources** still keeps 180 ms of events in front of a quiet producer. [A shorter window](#a-flood-at-eight-sources) needs a check on noisy machines.
 
-These runs took 336 core-hours.
+These runs took 388 core-hours.
