@@ -197,8 +197,39 @@ Four more runs at 10 million are void, two of each build: the driver started 21 
 | 80; 30 | 5.5 | 8.0 | 663 | 196 | 0 |
 
 - **The steady credit costs a quiet producer 200 ms in a flood's first seconds.** Probably the flood's requests take the cores, the output falls below the steady rate, and the flood gets the credit that is meant for the earlier load.
-  Discarding the steady rate at any throttling should end that, and was not tried.
 - **A shorter window lowers the settled delay at the same output.** None was adopted: each has one run, and each leaves less room for draining a backlog on a noisy fleet, which was not measured.
+
+## One machine against 205fe471
+
+Three alternating runs on an idle 32-core machine with ext4, at 8d5be63c for the floods and c5a39aea for the rest. No result was wrong, missing or refused. The first flood of 205fe471 in each row had a steal of 2.
+
+| Flood of 10 million/s | Build | Output at 6 million offered, or its highest before | In the first 4 s | In the next 10 s | The quiet producer's worst latency: first 4 s | Next 10 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2 sources | 205fe471 | 5.8; 6.0; 6.0 | 5.3; 6.6; 6.1 | 6.3; 7.7; 7.8 | 184; 206; 213 | 209; 163; 187 |
+| | New | 6.0; 6.0; 6.0 | 6.1; 6.4; 6.7 | 7.5; 7.6; 7.7 | **507; 506; 439** | 144; 168; 193 |
+| 8 sources | 205fe471 | 4.6; 5.9; 6.0 | 4.3; 4.2; 5.3 | 4.7; 6.2; 6.7 | 549; 605; 449 | 777; 330; 298 |
+| | New | **5.5; 5.5; 5.3** | 5.4; 5.1; 5.7 | 6.2; 6.1; 6.4 | 377; 380; 343 | 272; 292; 277 |
+
+**Two regressions are open.** With 2 sources, a flood's start delays a quiet producer over twice as long. With 8, the output at 6 million is a tenth lower, for a reason that was not examined.
+
+**Failed attempt** at the first: discarding the steady rate at any throttling, within 100 ms (`experiments/two-sources/discard-at-throttling.patch`). It gave 634, 530 and 463, against 541, 416 and 474 without it.
+So the flood probably takes the steady credit before any request is throttled. Early dispatch with two sources was not ruled out as a second cause.
+
+| Figure, with 100 processors | 205fe471 | New |
+| --- | --- | --- |
+| The nodes' CPU seconds per million events, at 1.5 million/s | 2.86; 2.35; 2.48 | 2.59; 2.69; 2.67 |
+| At 6 million/s | 1.87; 1.90; 1.82 | 1.90; 1.96; 1.98 |
+| Median / p99.9 at 1.5 million/s | 17/29; 15/25; 16/27 | 15/24; 15/26; 15/25 |
+| At 6 million/s | 31/63; 31/60; 31/64 | 30/80; 30/60; 30/60 |
+
+The medians of the CPU time are 8% and 4.5% higher. The processors need a fifth to a quarter more, since early dispatch wakes them three times for a run.
+
+| Stopped nodes and their share of the time, at 1.5 million/s | 205fe471: median / p99.9 | New |
+| --- | --- | --- |
+| None | 21/33; 21/32; 20/32 | 20/30; 20/31; 19/29 |
+| Sources, 0.5 | 79/291; 73/184; 73/206 | 57/198; 63/200; 56/186 |
+| Sources, sinks and controllers, 0.25 | 62/225; 58/191; 52/152 | 48/150; 51/171; 47/179 |
+| Sources and controllers, 0.5 | 127/383; 100/235; 98/222 | 88/299; 80/256; 81/224 |
 
 ## What stands in the way
 
