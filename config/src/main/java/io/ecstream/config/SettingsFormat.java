@@ -1,5 +1,6 @@
 package io.ecstream.config;
 
+import com.google.common.primitives.Longs;
 import io.ecstream.core.plan.Plan;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -74,8 +75,8 @@ public final class SettingsFormat {
   }
 
   private static long parsePositiveLong(String text, long maximum) {
-    long value = text.matches("[0-9]{1,18}") ? Long.parseLong(text) : 0;
-    if (value < 1 || value > maximum) {
+    Long value = Longs.tryParse(text);
+    if (value == null || value < 1 || value > maximum) {
       throw new IllegalArgumentException(
           "expected an integer from 1 to " + maximum + ", found '" + text + "'");
     }

@@ -195,6 +195,16 @@ class ClusterConfigFileTest {
     }
   }
 
+  @Test
+  void parsesTheLargestBacklogAsItIsWritten() {
+    Settings settings =
+        SettingsFormat.applyAssignments(Settings.DEFAULTS, List.of("backlog.max_bytes=1048576TiB"));
+    String writtenValue =
+        String.valueOf(SettingsFormat.toDocument(settings).get("backlog.max_bytes"));
+
+    assertThat(SettingsFormat.parseByteCount(writtenValue)).isEqualTo(1L << 60);
+  }
+
   private ClusterConfig readConfig(String text) throws IOException {
     return ClusterConfigFile.read(Files.writeString(directory.resolve("cluster.yaml"), text));
   }
