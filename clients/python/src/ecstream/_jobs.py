@@ -6,6 +6,7 @@ from typing import Literal
 
 import pandas as pd
 
+from ecstream._arguments import validate_unsigned
 from ecstream._frames import (
     FeatureSource,
     FrameColumns,
@@ -103,9 +104,9 @@ def _list_column_names(job: JobDescription) -> list[str]:
 
 
 def _fetch_job(nodes: Nodes, job_epoch: int | Literal["latest"]) -> JobDescription:
-    request = (
-        GetJobRequest(is_latest=True)
-        if job_epoch == "latest"
-        else GetJobRequest(job_epoch=job_epoch)
-    )
+    if job_epoch == "latest":
+        request = GetJobRequest(is_latest=True)
+    else:
+        validate_unsigned("job_epoch", job_epoch)
+        request = GetJobRequest(job_epoch=job_epoch)
     return nodes.call_method("Ingest/GetJob", request, JobDescription)

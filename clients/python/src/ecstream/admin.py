@@ -8,6 +8,7 @@ import grpc
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from ecstream._arguments import validate_unsigned
 from ecstream._forks import check_process, is_forked
 from ecstream._node_directory import SinkWatcher
 from ecstream._nodes import Nodes, RejectionError, create_token
@@ -112,6 +113,8 @@ class AdminClient:
             OffsetReleasedError: the existing subscription has expired.
             ClientError: the existing subscription has other options.
         """
+        validate_unsigned("max_lag", max_lag)
+        validate_unsigned("shards", shards, bit_count=31)
         request = messages.CreateSubscriptionRequest(
             name=name,
             start_at_end=start_at_end,
@@ -150,6 +153,7 @@ class AdminClient:
 
     def divide_subscription(self, name: str, shards: int) -> None:
         """Gives a subscription `shards` shards at its position, which ends its subscribers."""
+        validate_unsigned("shards", shards, bit_count=31)
         request = messages.DivideSubscriptionRequest(
             subscription=name,
             shard_count=shards,
@@ -264,6 +268,7 @@ class AdminClient:
         The job of `job_epoch` must have the features and the scaling of the current job. If it
         has hashed columns, pass the last two fields of a `HashedModel` too.
         """
+        validate_unsigned("job_epoch", job_epoch)
         request = messages.ImportModelRequest(
             coefficients=messages.Coefficients(
                 weights=convert_to_float64(weights).ravel().tolist(),

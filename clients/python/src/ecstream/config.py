@@ -7,6 +7,8 @@ from typing import Self
 
 import yaml
 
+from ecstream._arguments import convert_timeout
+
 
 @dataclass(frozen=True)
 class TlsFiles:
@@ -33,6 +35,12 @@ class ClientConfig:
     tls: TlsFiles | None = None
     timeout_seconds: float = 30
     cluster_id: str | None = None
+
+    def __post_init__(self) -> None:
+        timeout_seconds = convert_timeout(self.timeout_seconds)
+        if timeout_seconds <= 0:
+            raise ValueError(f"timeout_seconds must be positive, found {timeout_seconds}")
+        object.__setattr__(self, "timeout_seconds", timeout_seconds)
 
     @classmethod
     def read_file(cls, path: str | Path, identity: str = "client") -> Self:

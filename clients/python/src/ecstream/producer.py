@@ -8,6 +8,7 @@ from typing import Self
 
 import pandas as pd
 
+from ecstream._arguments import convert_timeout
 from ecstream._bundles import MessageParts
 from ecstream._forks import check_process, is_forked
 from ecstream._jobs import JobEpoch, convert_frame, fetch_jobs, list_feature_names
@@ -110,6 +111,7 @@ class Producer:
         check_process()
         if self._is_closed:
             raise ClientError(f"producer {self._producer_id!r} is closed; open it again")
+        timeout_seconds = convert_timeout(timeout_seconds)
         job = self._jobs[0]
         if isinstance(events, pd.DataFrame):
             events, job = convert_frame(events, self._jobs, allow_labels_without_features)

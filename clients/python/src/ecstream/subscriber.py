@@ -10,6 +10,7 @@ from typing import Self
 
 import grpc
 
+from ecstream._arguments import convert_timeout, validate_unsigned
 from ecstream._forks import check_process, is_forked
 from ecstream._history_tokens import format_token, parse_token
 from ecstream._node_directory import SinkWatcher
@@ -68,6 +69,8 @@ class Subscriber:
         seek: bool = False,
         shard_index: int | None = None,
     ) -> None:
+        validate_unsigned("first_offset", first_offset)
+        validate_unsigned("shard_index", shard_index, bit_count=31)
         self._request = messages.SubscribeRequest(
             subscription=subscription,
             first_offset=first_offset,
@@ -131,7 +134,7 @@ class Subscriber:
         """
         self._check_open()
         self._check_reader_token()
-        deadline = time.monotonic() + timeout_seconds
+        deadline = time.monotonic() + convert_timeout(timeout_seconds)
         if min_count <= 0 and not self._skips:
             self._receive_batches(0)
         while self._result_count < min_count and not self._skips:

@@ -1,5 +1,6 @@
 package io.ecstream.client;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *     learns later changes from them
  * @param sinkAddresses the {@code api_address} of the sinks
  * @param tls the files for mutual TLS, or null for plaintext
- * @param timeout how long opening, closing, committing and administrative calls keep retrying
+ * @param timeout how long opening, closing, committing and administrative calls keep retrying; one
+ *     above 100 years becomes 100 years
  * @param clusterId the {@code cluster_id} that the nodes must have, or null to accept any cluster
  */
 public record ClientConfig(
@@ -23,12 +25,16 @@ public record ClientConfig(
     @Nullable String clusterId) {
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
 
+  /** Its nanoseconds can be added to a clock without overflow. */
+  private static final Duration MAX_TIMEOUT = Duration.ofDays(36_500);
+
   public ClientConfig {
     sourceAddresses = List.copyOf(sourceAddresses);
     sinkAddresses = List.copyOf(sinkAddresses);
     if (timeout.isNegative() || timeout.isZero()) {
       throw new IllegalArgumentException("timeout must be positive, found " + timeout);
     }
+    timeout = Comparators.min(timeout, MAX_TIMEOUT);
     // gRPC drops a header with other characters, which would disable the check.
     if (clusterId != null && !clusterId.matches("\\p{Graph}+")) {
       throw new IllegalArgumentException(

@@ -84,11 +84,9 @@ public final class Producer implements AutoCloseable {
     NodeChannels channels = shared.getChannels();
     try {
       int preferredIndex =
-          Objects.checkIndex(
-              Objects.requireNonNullElse(
-                  options.preferredSourceIndex(),
-                  ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE)),
-              Integer.MAX_VALUE);
+          Objects.requireNonNullElse(
+              options.preferredSourceIndex(),
+              ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE));
       UnaryCaller caller =
           new UnaryCaller(channels, config.timeout(), preferredIndex % channels.getNodeCount());
       JobDescription job = caller.callMethod(IngestGrpc.getGetJobMethod(), options.job());

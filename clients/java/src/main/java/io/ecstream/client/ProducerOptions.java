@@ -30,6 +30,10 @@ public record ProducerOptions(
       throw new IllegalArgumentException(
           "maxWindowBytes must be positive, found " + maxWindowBytes);
     }
+    if (preferredSourceIndex != null && preferredSourceIndex < 0) {
+      throw new IllegalArgumentException(
+          "preferredSourceIndex must not be negative, found " + preferredSourceIndex);
+    }
     if (maxConnectionCount < 1) {
       throw new IllegalArgumentException(
           "maxConnectionCount must be positive, found " + maxConnectionCount);

@@ -88,7 +88,7 @@ final class ResultQueue {
       if (failure != null) {
         throw failure;
       }
-      long remainingNanos = timeoutNanos - (System.nanoTime() - startNanos);
+      long remainingNanos = Math.max(0, timeoutNanos) - (System.nanoTime() - startNanos);
       if (remainingNanos <= 0) {
         return new PolledResults(List.of(), nextOffset, historyToken, null);
       }

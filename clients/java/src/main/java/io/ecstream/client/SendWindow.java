@@ -159,7 +159,7 @@ final class SendWindow {
     long targetSequence = sealedSequence;
     long startNanos = System.nanoTime();
     while (reportedSequence < targetSequence) {
-      long remainingNanos = timeoutNanos - (System.nanoTime() - startNanos);
+      long remainingNanos = Math.max(0, timeoutNanos) - (System.nanoTime() - startNanos);
       if (remainingNanos <= 0 || hasFailedFutures) {
         return false;
       }

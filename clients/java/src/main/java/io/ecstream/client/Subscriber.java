@@ -90,7 +90,12 @@ public final class Subscriber implements AutoCloseable {
       long firstOffset,
       String historyToken)
       throws InterruptedException {
-    return open(config, openPart(config, subscription, shardIndex), firstOffset, historyToken);
+    // Invalid arguments must not fence the previous reader.
+    SubscribeRequest.Builder request =
+        createRequest(new SubscriptionPart(subscription), firstOffset)
+            .setHistoryToken(HistoryTokens.parseToken(historyToken));
+    request.mergeFrom(openPart(config, subscription, shardIndex).toRequest().build());
+    return openSubscriber(config, request.build());
   }
 
   /**
