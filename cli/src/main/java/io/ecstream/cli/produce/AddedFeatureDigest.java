@@ -20,23 +20,41 @@ final class AddedFeatureDigest {
   record AddedFeature(int index, int epoch) {}
 
   private final Map<AddedFeature, MessageDigest> digests = new LinkedHashMap<>();
+  private final Map<AddedFeature, EventChecksums> checksums = new LinkedHashMap<>();
 
   AddedFeatureDigest(List<AddedFeature> features) {
     features.forEach(feature -> digests.put(feature, PrefixDigest.createDigest()));
   }
 
-  void addEvents(EventColumns events) {
+  /** The first of {@code events} has the event index {@code firstIndex}. */
+  void addEvents(EventColumns events, long firstIndex) {
     int eventCount = Columns.countEvents(events);
     LongBuffer values = Columns.viewColumn(events.getFeatures()).asLongBuffer();
     int featureCount = values.remaining() / eventCount;
-    digests.forEach(
-        (feature, digest) -> {
-          ByteBuffer column = LittleEndian.allocateBytes(eventCount * Long.BYTES);
-          for (int row = 0; row < eventCount; row++) {
-            column.putLong(values.get(row * featureCount + feature.index()));
-          }
-          digest.update(column.flip());
-        });
+    // The seed differs by feature, or the sums would miss a 1 that moves to another category.
+    long seed = 0;
+    for (Map.Entry<AddedFeature, MessageDigest> entry : digests.entrySet()) {
+      AddedFeature feature = entry.getKey();
+      ByteBuffer column = LittleEndian.allocateBytes(eventCount * Long.BYTES);
+      long[] hashes = new long[eventCount];
+      seed++;
+      for (int row = 0; row < eventCount; row++) {
+        long value = values.get(row * featureCount + feature.index());
+        column.putLong(value);
+        hashes[row] = EventChecksums.hashValue(seed, value);
+      }
+      entry.getValue().update(column.flip());
+      checksums.merge(
+          feature, EventChecksums.EMPTY.addEvents(hashes, firstIndex), EventChecksums::addSums);
+    }
+  }
+
+  /** Returns the checksums of the features that were added through {@code lastEpoch}. */
+  EventChecksums computeChecksums(int lastEpoch) {
+    return checksums.entrySet().stream()
+        .filter(entry -> entry.getKey().epoch() <= lastEpoch)
+        .map(Map.Entry::getValue)
+        .reduce(EventChecksums.EMPTY, EventChecksums::addSums);
   }
 
   /** Returns the hash of the features that were added through {@code lastEpoch}. */

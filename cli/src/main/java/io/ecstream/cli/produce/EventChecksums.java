@@ -30,6 +30,16 @@ record EventChecksums(long sum, long weightedSum) {
     return new EventChecksums(newSum, newWeightedSum);
   }
 
+  /** Returns the sums of these columns and of the {@code other} columns of the same events. */
+  EventChecksums addSums(EventChecksums other) {
+    return new EventChecksums(sum + other.sum, weightedSum + other.weightedSum);
+  }
+
+  /** Returns a 64-bit hash of one value, whose upper half is its checksum. */
+  static long hashValue(long seed, long value) {
+    return finishHash(mixValue(mixValue(seed, value), seed));
+  }
+
   /** Returns a 64-bit hash of each event, whose upper half is its checksum. */
   static long[] hashEvents(EventColumns events) {
     int eventCount = Columns.countEvents(events);

@@ -310,7 +310,7 @@ final class InputPosition {
     ForkJoinTask<long[]> checksumTask =
         ForkJoinTask.adapt(() -> EventChecksums.hashEvents(hashedEvents)).fork();
     digest.addEvents(hashedEvents);
-    addedDigest.addEvents(events);
+    addedDigest.addEvents(events, firstIndex);
     keyDigests.addEvents(events, identities, firstIndex);
     columnDigests.addRows(identities, firstIndex);
     unusedDigest.addRows(
@@ -354,7 +354,7 @@ final class InputPosition {
     return new InputCursor(
         emptyRows,
         digest.computeHash(),
-        checksums,
+        checksums.addSums(addedDigest.computeChecksums(sentEpoch)),
         columns,
         hashTextIds(),
         layout.hasIdColumn() ? digest.computeIdsHash() : InputCursor.NO_IDS_HASH,
@@ -430,9 +430,17 @@ final class InputPosition {
 
   /** Returns the index of the only taken event that differs from {@code cursor}, if it is known. */
   OptionalLong findChangedIndex(InputCursor cursor) {
-    return cursor.checksums() == null
-        ? OptionalLong.empty()
-        : checksums.findChangedIndex(cursor.checksums(), getEventCount());
+    EventChecksums committedSums = cursor.checksums();
+    if (committedSums == null) {
+      return OptionalLong.empty();
+    }
+    int sentEpoch = cursor.columns() == null ? 0 : cursor.columns().sentEpoch();
+    OptionalLong index =
+        checksums
+            .addSums(addedDigest.computeChecksums(sentEpoch))
+            .findChangedIndex(committedSums, getEventCount());
+    // The checksums of an earlier release omit the added features.
+    return index.isPresent() ? index : checksums.findChangedIndex(committedSums, getEventCount());
   }
 
   private ByteString hashTextIds() {

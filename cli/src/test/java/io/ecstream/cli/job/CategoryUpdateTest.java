@@ -68,7 +68,7 @@ class CategoryUpdateTest {
 
     Files.writeString(
         input, Files.readString(input).replace("\n301,0,1,5,rain\n", "\n301,0,1,5,clear\n"));
-    assertThat(runForFailure("produce", config, input)).contains("--skip-committed");
+    assertThat(runForFailure("produce", config, input)).contains("--skip-committed", "(line 303,");
   }
 
   @Test
@@ -91,6 +91,10 @@ class CategoryUpdateTest {
     assertThat(model.at("/weights/2").asDouble()).isNegative();
     assertThat(model.at("/weights/3").asDouble()).isPositive();
     verifyByReplay(input, firstUpdate, secondUpdate);
+
+    Files.writeString(
+        input, Files.readString(input).replace("\n700,0,0,5,ab\n", "\n700,0,0,5,AB\n"));
+    assertThat(runForFailure("produce", config, input)).contains("(line 702,");
   }
 
   @Test
