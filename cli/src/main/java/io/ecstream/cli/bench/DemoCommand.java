@@ -109,9 +109,19 @@ public final class DemoCommand implements Callable<Integer> {
               .measureLocalCluster(cluster, "default", fault);
       FigurePrinter.requireNoViolation(report.getViolations(), load.seed());
       printSummary(report.getFigures());
+      requireAllResults(report.getFigures());
       temporary.discardLogs();
     }
     return 0;
+  }
+
+  /** Throws if the summary of {@code figures} lists a refused or missing event. */
+  static void requireAllResults(Map<String, Object> figures) {
+    if (!Long.valueOf(0).equals(figures.get("refused_count"))) {
+      throw new IllegalStateException(
+          "%d events were refused or got no result in time; lower --rate, or run on idle cores"
+              .formatted((Long) figures.get("refused_count")));
+    }
   }
 
   private void printSummary(Map<String, Object> figures) {
