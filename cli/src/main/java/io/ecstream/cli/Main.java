@@ -104,6 +104,8 @@ public final class Main {
     subcommands.forEach(commandLine::addSubcommand);
     return commandLine
         .registerConverter(CodeParameters.class, Main::parseCode)
+        .registerConverter(double.class, NumberConverters::parseDouble)
+        .registerConverter(Double.class, NumberConverters::parseDouble)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setUsageHelpWidth(100)

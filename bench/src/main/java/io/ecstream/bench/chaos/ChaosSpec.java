@@ -24,11 +24,10 @@ public record ChaosSpec(
   public ChaosSpec {
     faults = List.copyOf(faults);
     if (!(eventsPerSecond >= 100 && eventsPerSecond <= 1e9)) {
-      throw new IllegalArgumentException(
-          "the rate is " + eventsPerSecond + "; expected at least 100");
+      throw new IllegalArgumentException("--rate is " + eventsPerSecond + "; expected 100 to 1e9");
     }
     if (!(labelShare >= 0 && labelShare <= 1)) {
-      throw new IllegalArgumentException("the label share is " + labelShare + "; expected 0 to 1");
+      throw new IllegalArgumentException("--label-share is " + labelShare + "; expected 0 to 1");
     }
   }
 }

@@ -55,21 +55,25 @@ public record LoadSpec(
 
   public LoadSpec {
     requireArgument(
-        eventsPerSecond > 0 && eventsPerSecond <= 1e9, "rate", eventsPerSecond, "above 0");
+        eventsPerSecond > 0 && eventsPerSecond <= 1e9,
+        "--rate",
+        eventsPerSecond,
+        "above 0, and at most 1e9");
     requireArgument(
         warmUpEventsPerSecond > 0 && warmUpEventsPerSecond <= 1e9,
-        "warm-up rate",
+        "--warm-up-rate",
         warmUpEventsPerSecond,
-        "above 0");
-    requireArgument(!warmUp.isNegative(), "warm-up", warmUp.toMillis() / 1e3, "0 or more");
-    requireArgument(duration.isPositive(), "duration", duration.toMillis() / 1e3, "above 0");
-    requireArgument(labelShare >= 0 && labelShare <= 1, "label share", labelShare, "0 to 1");
-    requireArgument(producerCount > 0, "producer count", producerCount, "1 or more");
+        "above 0, and at most 1e9");
+    requireArgument(!warmUp.isNegative(), "--warm-up", warmUp.toMillis() / 1e3, "0 or more");
     requireArgument(
-        producerSkew >= 0 && producerSkew <= 2, "producer skew", producerSkew, "0 to 2");
-    requireArgument(requestEvents > 0, "request size", requestEvents, "1 or more");
+        duration.isPositive(), "--duration", duration.toMillis() / 1e3, "0.001 or more");
+    requireArgument(labelShare >= 0 && labelShare <= 1, "--label-share", labelShare, "0 to 1");
+    requireArgument(producerCount > 0, "--producers", producerCount, "1 or more");
+    requireArgument(
+        producerSkew >= 0 && producerSkew <= 2, "--producer-skew", producerSkew, "0 to 2");
+    requireArgument(requestEvents > 0, "--request-events", requestEvents, "1 or more");
     if (connectionCount != null) {
-      requireArgument(connectionCount > 0, "connection count", connectionCount, "1 or more");
+      requireArgument(connectionCount > 0, "--connections", connectionCount, "1 or more");
     }
   }
 
@@ -125,7 +129,7 @@ public record LoadSpec(
 
   private static void requireArgument(boolean isValid, String name, Number value, String expected) {
     if (!isValid) {
-      throw new IllegalArgumentException("the " + name + " is " + value + "; expected " + expected);
+      throw new IllegalArgumentException(name + " is " + value + "; expected " + expected);
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.ecstream.bench.subscribers;
 
+import io.ecstream.protocol.StreamShards;
+
 /**
  * The subscribers that divide a benchmark's streams among them.
  *
@@ -8,11 +10,19 @@ package io.ecstream.bench.subscribers;
  * @param usesShards whether they are the shards of one subscription, or each has a stream filter
  */
 public record SubscriberSpec(int count, int slowCount, boolean usesShards) {
+  /** The most subscriptions of a cluster. */
+  private static final int MAX_FILTERED_COUNT = 4096;
+
   public SubscriberSpec {
+    int maxCount = usesShards ? StreamShards.MAX_SHARD_COUNT : MAX_FILTERED_COUNT;
+    if (count < 1 || count > maxCount) {
+      throw new IllegalArgumentException(
+          "--subscribers is %d; expected 1 to %d".formatted(count, maxCount));
+    }
     if (slowCount < 0 || slowCount >= count) {
       throw new IllegalArgumentException(
-          "the subscriber count is %d, of which %d are slow; expected at least one that is not slow"
-              .formatted(count, slowCount));
+          "--slow-subscribers is %d; expected 0 to %d, so that a subscriber is not slow"
+              .formatted(slowCount, count - 1));
     }
   }
 

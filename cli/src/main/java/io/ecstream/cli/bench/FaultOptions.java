@@ -76,7 +76,7 @@ final class FaultOptions {
             : LoadOptions.toDuration(rejoinSeconds);
     if (pauseAllSeconds != null) {
       rejoinTime = failureTime.plus(LoadOptions.toDuration(pauseAllSeconds));
-      if (pauseAllSeconds <= 0 || rejoinTime.compareTo(duration) >= 0) {
+      if (rejoinTime.compareTo(failureTime) <= 0 || rejoinTime.compareTo(duration) >= 0) {
         throw new IllegalArgumentException(
             "--pause-all is %s; expected a positive time that ends within the duration"
                 .formatted(pauseAllSeconds));

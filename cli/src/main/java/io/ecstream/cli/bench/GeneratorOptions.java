@@ -1,6 +1,7 @@
 package io.ecstream.cli.bench;
 
 import io.ecstream.bench.generator.RemoteGenerators;
+import io.ecstream.cli.NumberConverters;
 import io.ecstream.config.HostPort;
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,7 @@ import picocli.CommandLine.Option;
 final class GeneratorOptions {
   @Option(
       names = "--generators",
+      converter = NumberConverters.ProcessCount.class,
       paramLabel = "N",
       description =
           "Only check and report, while N other processes send the load. Needs --config and --listen.")
@@ -38,8 +40,8 @@ final class GeneratorOptions {
     if (generatorCount == null && listenAddress == null) {
       return null;
     }
-    if (generatorCount == null || generatorCount < 1 || listenAddress == null) {
-      throw new IllegalArgumentException("expected both --listen and a positive --generators");
+    if (generatorCount == null || listenAddress == null) {
+      throw new IllegalArgumentException("expected both --listen and --generators");
     }
     return new RemoteGenerators.Spec(parseAddress(listenAddress), generatorCount);
   }

@@ -1,6 +1,7 @@
 package io.ecstream.cli.bench;
 
 import io.ecstream.bench.load.LoadSpec;
+import io.ecstream.cli.NumberConverters;
 import io.ecstream.config.JobDescriptions;
 import io.ecstream.core.model.Job;
 import io.ecstream.verify.check.ReferenceKind;
@@ -13,6 +14,9 @@ import picocli.CommandLine.Option;
 
 /** The options that describe the offered load. */
 final class LoadOptions {
+  /** 31 years, so that the nanoseconds of a run's warm-up, duration and fault times fit a long. */
+  private static final double MAX_SECONDS = 1e9;
+
   @Option(names = "--rate", paramLabel = "N", description = "Events a second. Default: 100000.")
   double eventsPerSecond = 100_000;
 
@@ -49,6 +53,7 @@ final class LoadOptions {
 
   @Option(
       names = "--producers",
+      converter = NumberConverters.ProducerCount.class,
       paramLabel = "N",
       description =
           "Producers, spread evenly over the sources. Default: one per source and 600,000"
@@ -104,7 +109,7 @@ final class LoadOptions {
   }
 
   static Duration toDuration(double seconds) {
-    return Duration.ofMillis(Math.round(seconds * 1000));
+    return Duration.ofMillis(Math.round(Math.clamp(seconds, -MAX_SECONDS, MAX_SECONDS) * 1000));
   }
 
   LoadSpec createSpec(Dataset data, Job job, int sourceCount, int generatorCount) {

@@ -1,5 +1,6 @@
 package io.ecstream.cli.bench;
 
+import io.ecstream.cli.NumberConverters;
 import io.ecstream.core.model.Job;
 import io.ecstream.launcher.ClusterSpec;
 import io.ecstream.launcher.CodeParameters;
@@ -15,6 +16,7 @@ import picocli.CommandLine.Option;
 final class TemporaryClusterOptions {
   @Option(
       names = "--processors",
+      converter = NumberConverters.ProcessCount.class,
       paramLabel = "N",
       description = "The number of processors, a multiple of K+R. Default: two groups.")
   private @Nullable Integer processorCount;
@@ -25,11 +27,16 @@ final class TemporaryClusterOptions {
       description = "Data and parity pieces per micro-batch. Default: 8+2.")
   CodeParameters code = CodeParameters.DEFAULT;
 
-  @Option(names = "--sources", paramLabel = "N", description = "The number of sources. Default: 2.")
+  @Option(
+      names = "--sources",
+      converter = NumberConverters.ProcessCount.class,
+      paramLabel = "N",
+      description = "The number of sources. Default: 2.")
   int sourceCount = 2;
 
   @Option(
       names = "--sinks",
+      converter = NumberConverters.ProcessCount.class,
       paramLabel = "N",
       description = "The number of sinks, an even one. Default: 2.")
   int sinkCount = 2;
@@ -40,7 +47,11 @@ final class TemporaryClusterOptions {
       description = "Spread the nodes over N zones, at least 3.")
   @Nullable Integer zoneCount;
 
-  @Option(names = "--features", paramLabel = "N", description = "Features per event. Default: 40.")
+  @Option(
+      names = "--features",
+      converter = NumberConverters.FeatureCount.class,
+      paramLabel = "N",
+      description = "Features per event. Default: 40.")
   int featureCount = 40;
 
   @Option(

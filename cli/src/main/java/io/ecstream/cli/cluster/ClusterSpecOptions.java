@@ -1,5 +1,6 @@
 package io.ecstream.cli.cluster;
 
+import io.ecstream.cli.NumberConverters;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.ClusterConfigValidator;
 import io.ecstream.config.ConfigException;
@@ -21,6 +22,7 @@ final class ClusterSpecOptions {
 
   @Option(
       names = "--processors",
+      converter = NumberConverters.ProcessCount.class,
       paramLabel = "N",
       description = "The number of processors, a multiple of K+R. Default: one group per zone.")
   private @Nullable Integer processorCount;
@@ -31,11 +33,16 @@ final class ClusterSpecOptions {
       description = "Data and parity pieces per micro-batch. Default: 8+2.")
   private @Nullable CodeParameters code;
 
-  @Option(names = "--sources", paramLabel = "N", description = "The number of sources. Default: 2.")
+  @Option(
+      names = "--sources",
+      converter = NumberConverters.ProcessCount.class,
+      paramLabel = "N",
+      description = "The number of sources. Default: 2.")
   private @Nullable Integer sourceCount;
 
   @Option(
       names = "--sinks",
+      converter = NumberConverters.ProcessCount.class,
       paramLabel = "N",
       description = "The number of sinks, an even one. Default: 2.")
   private @Nullable Integer sinkCount;

@@ -1,6 +1,7 @@
 package io.ecstream.cli.cluster;
 
 import com.google.common.collect.Maps;
+import io.ecstream.cli.NumberConverters;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.launcher.ClusterDirectory;
@@ -79,6 +80,7 @@ final class InitCommand implements Callable<Integer> {
 
   @Option(
       names = "--first-port",
+      converter = NumberConverters.Port.class,
       paramLabel = "PORT",
       description = "The first of each host's consecutive ports. Default: ${DEFAULT-VALUE}.")
   private int firstPort = HostPlacement.DEFAULT_FIRST_PORT;

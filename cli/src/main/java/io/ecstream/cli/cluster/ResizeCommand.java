@@ -1,5 +1,6 @@
 package io.ecstream.cli.cluster;
 
+import io.ecstream.cli.NumberConverters;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.launcher.ClusterResizer;
@@ -68,12 +69,14 @@ final class ResizeCommand implements Callable<Integer> {
 
   @Option(
       names = "--first-port",
+      converter = NumberConverters.Port.class,
       paramLabel = "PORT",
       description = "The first port on a host without nodes. Default: ${DEFAULT-VALUE}.")
   private int firstPort = HostPlacement.DEFAULT_FIRST_PORT;
 
   @Option(
       names = "--processors",
+      converter = NumberConverters.ProcessCount.class,
       paramLabel = "N",
       description = "The new number of processors of a local cluster, a multiple of k+r.")
   void setProcessorCount(int count) {
@@ -82,6 +85,7 @@ final class ResizeCommand implements Callable<Integer> {
 
   @Option(
       names = "--sources",
+      converter = NumberConverters.ProcessCount.class,
       paramLabel = "N",
       description = "The new number of sources, at least 2.")
   void setSourceCount(int count) {
@@ -90,6 +94,7 @@ final class ResizeCommand implements Callable<Integer> {
 
   @Option(
       names = "--sinks",
+      converter = NumberConverters.ProcessCount.class,
       paramLabel = "N",
       description = "The new number of sinks, an even one.")
   void setSinkCount(int count) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.ecstream.cli.ConfigOption;
 import io.ecstream.cli.DurationConverter;
+import io.ecstream.cli.NumberConverters;
 import io.ecstream.client.ProducerInspector;
 import io.ecstream.kafka.JobTracker;
 import io.ecstream.kafka.join.JoinCounter;
@@ -103,6 +104,7 @@ final class JoinCommand implements Callable<Integer> {
 
   @Option(
       names = "--partitions",
+      converter = NumberConverters.PartitionCount.class,
       paramLabel = "N",
       description = "The partitions of the state, fixed at the first start. Default: 8.")
   private int partitionCount = 8;

@@ -15,7 +15,7 @@ final class ThreadOption {
       names = "--threads",
       paramLabel = "N",
       description =
-          "The most threads that read partitions, but an import has one for each shard. Default: for an import twice the cores, at most 16; for the join half of the cores, at most 8.")
+          "The most threads that read partitions, but an import has one for each shard, and the join at most 64 or one per core. Default: for an import twice the cores, at most 16; for the join half of the cores, at most 8.")
   private @Nullable Integer threadCount;
 
   /** With two readers for a shard, one decompresses while the other waits for a fetch. */
@@ -24,7 +24,9 @@ final class ThreadOption {
   }
 
   int getJoinThreadCount() {
-    return selectThreadCount(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8));
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    // Kafka Streams creates every thread and its clients, also if it has no partition for them.
+    return Math.min(selectThreadCount(Math.clamp(coreCount / 2, 1, 8)), Math.max(64, coreCount));
   }
 
   private int selectThreadCount(int defaultCount) {

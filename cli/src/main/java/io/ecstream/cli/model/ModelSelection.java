@@ -45,7 +45,10 @@ final class ModelSelection {
     @Override
     public Instant convert(String text) {
       try {
-        return OffsetDateTime.parse(text).toInstant();
+        return Instant.ofEpochMilli(OffsetDateTime.parse(text).toInstant().toEpochMilli());
+      } catch (ArithmeticException _) {
+        throw new TypeConversionException(
+            "'%s' is more than 2^63 ms from 1970-01-01T00:00Z".formatted(text));
       } catch (DateTimeParseException _) {
         throw new TypeConversionException(
             "'%s' is not a time with a zone, such as 2027-01-08T09:30Z or 2027-01-08T10:30:15+01:00"

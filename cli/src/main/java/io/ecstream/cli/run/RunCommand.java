@@ -1,5 +1,6 @@
 package io.ecstream.cli.run;
 
+import io.ecstream.cli.NumberConverters;
 import io.ecstream.cli.StandardOutput;
 import io.ecstream.cli.csv.CsvInput;
 import io.ecstream.cli.csv.CsvOptions;
@@ -61,6 +62,7 @@ public final class RunCommand implements Callable<Integer> {
 
   @Option(
       names = "--processors",
+      converter = NumberConverters.ProcessCount.class,
       paramLabel = "N",
       description =
           "Run on a temporary local cluster of N processors. Default with --code: one group.")

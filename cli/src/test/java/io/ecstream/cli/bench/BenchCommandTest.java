@@ -125,7 +125,7 @@ class BenchCommandTest {
 
   @Test
   void namesTheInvalidOption() {
-    assertThat(runForFailure("bench", "--label-share", 2)).contains("label share is 2.0");
+    assertThat(runForFailure("bench", "--label-share", 2)).contains("--label-share is 2.0");
     assertThat(runForFailure("bench", "--fault-node", "sink-7", "--directory", directory))
         .contains("sink-7");
     assertThat(runForFailure("bench", "--pause-all", 25)).contains("--pause-all is 25.0");
