@@ -4,8 +4,10 @@ import static io.ecstream.server.runtime.Timeouts.COPY_REPORT_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.LIVENESS_TIMEOUT_NANOS;
 
 import io.ecstream.server.metadata.replica.MetadataReplica;
+import io.ecstream.server.runtime.ClusterVersion;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
+import io.ecstream.server.runtime.NodeLiveness;
 import io.ecstream.server.wire.CopyReport;
 import io.ecstream.server.wire.NodeMessage;
 import java.util.ArrayList;
@@ -29,6 +31,7 @@ public final class CopyReports {
 
   private final Environment environment;
   private final MetadataReplica replica;
+  private final NodeLiveness liveness;
   private final Map<String, Entry> entriesByNode = new HashMap<>();
   private final Map<String, Long> lastUsableNanosByNode = new HashMap<>();
   private final Interval reportInterval = Interval.ofNanos(COPY_REPORT_INTERVAL_NANOS);
@@ -39,9 +42,10 @@ public final class CopyReports {
   /** The consecutive reports of this node without {@code can_dispatch}. */
   private int undispatchableCount;
 
-  CopyReports(Environment environment, MetadataReplica replica) {
+  CopyReports(Environment environment, MetadataReplica replica, NodeLiveness liveness) {
     this.environment = environment;
     this.replica = replica;
+    this.liveness = liveness;
   }
 
   /** {@code contributor} sets its fields in each report of this node. */
@@ -72,6 +76,36 @@ public final class CopyReports {
   public boolean isUsableHolder(String nodeId, long nowNanos) {
     Long usableNanos = lastUsableNanosByNode.get(nodeId);
     return usableNanos != null && nowNanos - usableNanos < LIVENESS_TIMEOUT_NANOS;
+  }
+
+  /**
+   * Returns whether the data on {@code peerId} needs no replacement. A slow link to this node looks
+   * like the silence of that peer, so the recent reports of the other peers must confirm a silence.
+   */
+  public boolean countsAsCopy(String peerId, long nowNanos) {
+    if (isUsableAndResponsive(peerId, nowNanos)) {
+      return true;
+    }
+    Entry peerEntry = entriesByNode.get(peerId);
+    if (replica.getState().getClusterVersion() < ClusterVersion.V7
+        || !peerIds.contains(peerId)
+        || (peerEntry != null && peerEntry.report().getIsRepairBlocked())) {
+      return false;
+    }
+    List<Entry> otherEntries =
+        peerIds.stream()
+            .filter(id -> !id.equals(peerId))
+            .map(entriesByNode::get)
+            .filter(
+                entry -> entry != null && nowNanos - entry.arrivalNanos() < LIVENESS_TIMEOUT_NANOS)
+            .toList();
+    return otherEntries.isEmpty()
+        || otherEntries.stream()
+            .anyMatch(entry -> !entry.report().getUnusableIdsList().contains(peerId));
+  }
+
+  private boolean isUsableAndResponsive(String peerId, long nowNanos) {
+    return isUsableHolder(peerId, nowNanos) && !liveness.hasTimedOut(peerId, nowNanos);
   }
 
   /** Returns whether {@code peerId} reaches enough processors, and this node does not. */
@@ -115,6 +149,9 @@ public final class CopyReports {
     }
     CopyReport.Builder report =
         CopyReport.newBuilder().setIncarnation(replica.getIncarnation()).setSequence(++sequence);
+    peerIds.stream()
+        .filter(id -> !entriesByNode.containsKey(id) || !isUsableAndResponsive(id, nowNanos))
+        .forEach(report::addUnusableIds);
     contributors.forEach(contributor -> contributor.accept(report));
     undispatchableCount = report.getCanDispatch() ? 0 : undispatchableCount + 1;
     NodeMessage message = NodeMessage.newBuilder().setCopyReport(report).build();

@@ -105,7 +105,7 @@ final class HolderReplacer {
     }
     // A holder that is not usable is no copy of every record, but can supply those that it has.
     List<String> usableIds =
-        responsiveIds.stream().filter(id -> reports.isUsableHolder(id, nowNanos)).toList();
+        holderIds.stream().filter(id -> reports.countsAsCopy(id, nowNanos)).toList();
     String remainingId = (usableIds.isEmpty() ? responsiveIds : usableIds).getFirst();
     List<String> eligibleIds =
         CopyPlacement.listEligibleIds(view.getActiveConfig(holderIds), remainingId);

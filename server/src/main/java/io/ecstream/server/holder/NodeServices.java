@@ -53,7 +53,7 @@ public final class NodeServices {
     surveyResponder = new SurveyResponder(environment.getNetwork(), replica, holder.getStore());
     liveness = new NodeLiveness(environment.getNetwork());
     view = new ClusterView(environment, config);
-    copyReports = new CopyReports(environment, replica);
+    copyReports = new CopyReports(environment, replica, liveness);
     copyReports.addContributor(holder::describeCopies);
 
     copyReports.addContributor(report -> report.setCanDispatch(stages.canDispatch()));
@@ -188,9 +188,8 @@ public final class NodeServices {
   }
 
   private boolean isUsableHolder(String nodeId) {
-    long nowNanos = environment.getNanoTime();
-    return liveness.getState(nodeId, nowNanos) == NodeLiveness.State.UP
-        && copyReports.isUsableHolder(nodeId, nowNanos);
+    return environment.getNetwork().isConnected(nodeId)
+        && copyReports.countsAsCopy(nodeId, environment.getNanoTime());
   }
 
   private void replaceConfig(ClusterConfig config) {

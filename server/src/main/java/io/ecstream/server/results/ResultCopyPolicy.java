@@ -86,8 +86,7 @@ final class ResultCopyPolicy {
     if (nowNanos - sampleNanos >= timeoutNanos) {
       List<String> copyIds =
           Stream.concat(sinkIds.stream(), precedingIds.stream())
-              .filter(id -> !liveness.hasTimedOut(id, nowNanos))
-              .filter(isUsable)
+              .filter(id -> reports.countsAsCopy(id, nowNanos))
               .filter(id -> getSyncedOffset.applyAsLong(id) >= sampledOffset)
               .filter(
                   id -> config.getNodeIds(NodeRole.SINK).contains(id) || precedingIds.contains(id))
