@@ -192,6 +192,12 @@ public final class Timeouts {
   /** Until ListModels, or an export at a past time, answers without the unscored versions. */
   public static final long MODEL_LIST_TIMEOUT_NANOS = MILLISECONDS.toNanos(1000);
 
+  /** From the syncs of a run, until its proposal stops waiting for its early dispatch. */
+  public static final long EARLY_DISPATCH_TIMEOUT_NANOS = MILLISECONDS.toNanos(400);
+
+  /** Without a checkpoint although the results are safe, until a sink reports itself unhealthy. */
+  public static final long CHECKPOINT_STALL_TIMEOUT_NANOS = MILLISECONDS.toNanos(30_000);
+
   /** Without a result for a committed micro-batch, until a sink reports itself unhealthy. */
   public static final long SINK_STALL_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
 

@@ -1,5 +1,7 @@
 package io.ecstream.server.source;
 
+import static io.ecstream.server.runtime.Timeouts.EARLY_DISPATCH_TIMEOUT_NANOS;
+
 import com.google.common.base.Preconditions;
 import com.google.common.collect.Lists;
 import io.ecstream.config.ClusterConfig;
@@ -33,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Takes a run through its two syncs, its early dispatch and its commit. The proposal waits until
  * the messages of that dispatch are sent, so that a later stall of this source delays no other's
- * run.
+ * run. After a timeout it stops waiting, and the sinks request the run from a holder as after a
+ * lost message.
  */
 final class RunCommitter {
   /**
@@ -63,6 +66,8 @@ final class RunCommitter {
 
     /** Null until the syncs have ended. */
     RecordReference.@Nullable Builder record;
+
+    long syncEndNanos;
 
     UnproposedRun(
         List<AdmittedRequest> requests, Consumer<RunOutcome> completion, long startNanos) {
@@ -127,6 +132,7 @@ final class RunCommitter {
             PayloadFormat.writePayload(packed.segments()),
             record -> {
               run.record = record.setRowCount(countRows(requests));
+              run.syncEndNanos = environment.getNanoTime();
               proposeReadyRuns();
             });
     // Another first holder would not know of the early dispatch, and would repeat it.
@@ -157,12 +163,15 @@ final class RunCommitter {
     return requests.stream().mapToInt(request -> request.getRange().getEventCount()).sum();
   }
 
-  /** A source must commit its records in the order in which they started. */
-  private void proposeReadyRuns() {
+  /** Call in each poll. A source must commit its records in the order in which they started. */
+  void proposeReadyRuns() {
     while (!unproposedRuns.isEmpty()) {
       UnproposedRun run = unproposedRuns.element();
       RecordReference.Builder record = run.record;
-      if (record == null || (run.earlyRun.isPresent() && !run.isDispatchSent)) {
+      if (record == null
+          || (run.earlyRun.isPresent()
+              && !run.isDispatchSent
+              && environment.getNanoTime() - run.syncEndNanos < EARLY_DISPATCH_TIMEOUT_NANOS)) {
         return;
       }
       unproposedRuns.remove();

@@ -204,6 +204,7 @@ public final class SourceRole implements Role {
     shares.poll(nowNanos);
     indexLimit.poll(nowNanos);
     replicator.poll(nowNanos);
+    committer.proposeReadyRuns();
     runs.setMinInterval(
         OutagePacing.computeMinIntervalNanos(order.getSpanCount(), limiter.sourceCount()));
     credit.setBaseLatency(latencyMeter.getLatencyNanos());
