@@ -215,7 +215,7 @@ public final class ScoringPipeline {
     }
     inputs.bindManifests(order, nowNanos);
     inputs.clearReadyInput();
-    chain.advanceChain();
+    chain.advanceChain(window.getEndBatch());
     publisher.poll();
     decoder.startWorkers();
     Optional<ResultShipment> finished = takeFinishedResults(order, stopBatch, nowNanos);

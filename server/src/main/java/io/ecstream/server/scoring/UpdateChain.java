@@ -87,9 +87,13 @@ final class UpdateChain {
     pendingUpdateCount += task.isUpdate() ? 1 : 0;
   }
 
-  /** Proceeds until an update lacks its input, or a micro-batch the table of its model. */
-  void advanceChain() {
-    model = loader.resolveTable(model);
+  /**
+   * Proceeds until an update lacks its input, or a micro-batch the table of its model. {@code
+   * endBatch} follows the last submitted task.
+   */
+  void advanceChain(long endBatch) {
+    model =
+        loader.resolveTable(model, tasks.isEmpty() ? endBatch : tasks.getFirst().entry.getBatch());
     while (!tasks.isEmpty()) {
       BatchTask task = tasks.getFirst();
       if (!model.getHashedWeights().hasTable() && task.entry.hasRecord() && !task.entry.hasSkip()) {
@@ -107,7 +111,7 @@ final class UpdateChain {
       if (task.entry.hasSkip()) {
         model = applySkip(task.entry.getSkip());
       }
-      model = loader.resolveTable(model);
+      model = loader.resolveTable(model, task.entry.getBatch() + 1);
       tasks.removeFirst().setNextModel(model);
     }
   }

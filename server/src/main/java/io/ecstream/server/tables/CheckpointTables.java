@@ -100,6 +100,17 @@ public final class CheckpointTables {
             checkpoint -> TableRules.streamModels(checkpoint, current).allMatch(registry::isSafe));
   }
 
+  /** Returns how long the table of {@code latest} may delay a checkpoint in a working cluster. */
+  public static long computeMaxDelayNanos(Checkpoint latest) {
+    TableReference table = TableRegistry.findReference(latest.getModel());
+    // The wait for the snapshot, and as long again for its copies.
+    return table == null ? 0 : 2 * computeIdleDelayNanos(table.estimateSnapshotBytes());
+  }
+
+  private static long computeIdleDelayNanos(long tableBytes) {
+    return TimeUnit.SECONDS.toNanos(tableBytes) / IDLE_BYTES_PER_SECOND;
+  }
+
   /** Removes the versions around changes whose tables this sink can never get stored. */
   public Checkpoint omitUnavailableVersions(Checkpoint checkpoint) {
     List<SavedModel> available =
@@ -146,7 +157,7 @@ public final class CheckpointTables {
     long maxBacklogBytes = replica.getMaxBacklogBytes();
     if (dueNanos.isEmpty()
         && elapsedNanos >= PROGRESS_REPORT_INTERVAL_NANOS
-        && (elapsedNanos >= TimeUnit.SECONDS.toNanos(tableBytes) / IDLE_BYTES_PER_SECOND
+        && (elapsedNanos >= computeIdleDelayNanos(tableBytes)
             || estimateScoredBytes(state, latest)
                 >= Math.min(
                     PAYLOAD_BYTES_PER_SNAPSHOT_BYTE * tableBytes,

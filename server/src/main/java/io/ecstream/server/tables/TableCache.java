@@ -13,14 +13,20 @@ import org.jspecify.annotations.Nullable;
 final class TableCache {
   private static final long MAX_EARLIER_BYTES = 32 << 20;
 
-  /** {@code byteCount} is about the memory that the eviction of {@code table} frees. */
-  private record Entry(WeightTable table, long byteCount) {}
+  /**
+   * A cached version.
+   *
+   * @param firstBatch the position of the update chain when it last reached {@code table}
+   * @param byteCount about the memory that the eviction of {@code table} frees
+   */
+  private record Entry(WeightTable table, long firstBatch, long byteCount) {}
 
   /** Oldest first. */
   private final SequencedMap<Long, Entry> entriesById = new LinkedHashMap<>();
 
   private long byteCount;
   private @Nullable WeightTable latest;
+  private long chainBatch;
 
   /** Not among the entries, whose order is that of the versions: the import may be refused. */
   private @Nullable WeightTable imported;
@@ -36,6 +42,11 @@ final class TableCache {
   /** Returns the version that the update chain has reached. */
   @Nullable WeightTable findLatest() {
     return latest;
+  }
+
+  /** The update chain has reached the model that scores {@code batch}. */
+  void setChainBatch(long batch) {
+    chainBatch = batch;
   }
 
   @SuppressWarnings("ReferenceEquality") // Runs for every micro-batch.
@@ -56,30 +67,40 @@ final class TableCache {
       imported = null;
     }
     removeEntry(table);
-    WeightTable previous =
-        entriesById.isEmpty() ? table : entriesById.lastEntry().getValue().table();
-    if (!previous.sharesArraysWith(table)) {
+    Entry last = entriesById.isEmpty() ? null : entriesById.lastEntry().getValue();
+    if (last != null && !last.table().sharesArraysWith(table)) {
       // After a rollback, a reset or a load, the earlier arrays stay until this version is evicted.
+      WeightTable previous = last.table();
       removeEntry(previous);
-      appendEntry(previous, previous.estimateAddedBytes() + previous.boundArrayBytes());
+      appendEntry(
+          new Entry(
+              previous,
+              last.firstBatch(),
+              previous.estimateAddedBytes() + previous.boundArrayBytes()));
     }
-    appendEntry(table, table.estimateAddedBytes());
+    appendEntry(new Entry(table, chainBatch, table.estimateAddedBytes()));
   }
 
-  /** {@code checkpointTable} is that of the sink's checkpoint, if it has one. */
-  void evictTables(@Nullable TableReference checkpointTable) {
+  /**
+   * Keeps {@code checkpointTable}, which is null while no weight is set, and the versions of the
+   * micro-batches in flight from {@code checkpointBatch} on. Later checkpoints will name those.
+   */
+  void evictTables(@Nullable TableReference checkpointTable, long checkpointBatch) {
     while (byteCount > MAX_EARLIER_BYTES && entriesById.size() > 1) {
-      WeightTable oldest = entriesById.firstEntry().getValue().table();
-      if (oldest.getReference().equals(checkpointTable)) {
+      Entry oldest = entriesById.firstEntry().getValue();
+      // A version is beyond chainBatch if the sink has returned to recompute results.
+      boolean isInFlight =
+          oldest.firstBatch() > checkpointBatch && oldest.firstBatch() <= chainBatch;
+      if (isInFlight || oldest.table().getReference().equals(checkpointTable)) {
         return;
       }
-      removeEntry(oldest);
+      removeEntry(oldest.table());
     }
   }
 
-  private void appendEntry(WeightTable table, long chargedBytes) {
-    entriesById.putLast(table.getReference().id(), new Entry(table, chargedBytes));
-    byteCount += chargedBytes;
+  private void appendEntry(Entry entry) {
+    entriesById.putLast(entry.table().getReference().id(), entry);
+    byteCount += entry.byteCount();
   }
 
   private void removeEntry(WeightTable table) {

@@ -82,7 +82,8 @@ public final class TableLoader implements ModelLoader {
   }
 
   @Override
-  public Model resolveTable(Model model) {
+  public Model resolveTable(Model model, long batch) {
+    cache.setChainBatch(batch);
     HashedWeights weights = model.getHashedWeights();
     if (weights.hasTable()) {
       cache.recordLatest(weights.getReference().usedCount() == 0 ? null : weights.getTable());
@@ -133,7 +134,7 @@ public final class TableLoader implements ModelLoader {
 
   /** Call in each poll, with the state after the sink's latest result. */
   public void poll(Checkpoint latest) {
-    cache.evictTables(TableRegistry.findReference(latest.getModel()));
+    cache.evictTables(TableRegistry.findReference(latest.getModel()), latest.getNextBatch());
   }
 
   /** Adds a version to the cache if it can be read, and then runs {@code completion}. */

@@ -86,7 +86,7 @@ final class ScriptedPipeline {
             new JobCatalog(config.job(), MetadataState::new),
             pairs,
             _ -> true,
-            model -> model,
+            (model, _) -> model,
             (_, _, _, _) -> {},
             Checkpoint.getDefaultInstance());
   }

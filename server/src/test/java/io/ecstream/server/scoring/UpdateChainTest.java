@@ -56,7 +56,7 @@ class UpdateChainTest {
       task.replies.addReply(index, createReplyOfOneLabelledRow());
     }
     chain.submitTask(task);
-    chain.advanceChain();
+    chain.advanceChain(1);
     assertThat(chain.getPendingUpdateCount()).isEqualTo(expectedPendingCount);
     assertThat(task.lacksGradient()).isEqualTo(expectedPendingCount == 1);
   }
@@ -83,13 +83,13 @@ class UpdateChainTest {
       tasks.getLast().addManifest(Manifest.newBuilder().setTrainingRows(rows.packRows()).build());
       chain.submitTask(tasks.getLast());
     }
-    chain.advanceChain();
+    chain.advanceChain(tasks.size());
     assertThat(tasks).noneMatch(BatchTask::hasNextModel);
 
     chain.skipToBatch(skippedCount, expectedModels.get(skippedCount), tasks.size());
-    chain.advanceChain();
+    chain.advanceChain(tasks.size());
     scheduler.runFor(Duration.ofMillis(10));
-    chain.advanceChain();
+    chain.advanceChain(tasks.size());
 
     for (int batch = skippedCount; batch < tasks.size(); batch++) {
       assertThat(tasks.get(batch).getNextModel().toBytes())
@@ -107,7 +107,7 @@ class UpdateChainTest {
         process,
         _ -> learner,
         _ -> ConversionRule.WHOLE_STATE,
-        model -> model,
+        (model, _) -> model,
         learner.createInitialModel(),
         DATA_PIECE_COUNT,
         ScoringMetrics.register(new SimpleMeterRegistry()));

@@ -12,6 +12,7 @@ import io.ecstream.core.numeric.LittleEndian;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TableCacheTest {
@@ -76,10 +77,67 @@ class TableCacheTest {
 
     for (Model imported : List.of(checkpoint, computeUpdate(checkpoint, 3), checkpoint)) {
       cache.addImport(imported.detachTable().getHashedWeights().getTable());
-      cache.evictTables(checkpoint.getHashedWeights().getReference());
+      cache.evictTables(checkpoint.getHashedWeights().getReference(), 0);
     }
 
     assertThat(isCached(later)).isTrue();
+  }
+
+  @Test
+  void keepsTheVersionsInFlightWhileTheCheckpointHasNoTable() {
+    List<Model> models = computeUnrelatedModels();
+    recordChain(models, 1);
+
+    cache.evictTables(null, 0);
+
+    assertThat(models).allMatch(this::isCached);
+  }
+
+  @Test
+  void keepsTheVersionsInFlightBeforeARollbackToTheCheckpointsTable() {
+    Model checkpoint = trainCustomer(learner.createInitialModel(), 1);
+    List<Model> models = computeUnrelatedModels();
+    recordChain(models, 1);
+    recordChain(List.of(checkpoint), 1 + models.size());
+
+    cache.evictTables(checkpoint.getHashedWeights().getReference(), 0);
+
+    assertThat(models).allMatch(this::isCached);
+  }
+
+  @Test
+  void evictsTheVersionsBeforeACheckpointWithoutTable() {
+    List<Model> models = computeUnrelatedModels();
+    recordChain(models, 1);
+
+    cache.evictTables(null, 1 + models.size());
+
+    assertThat(models.stream().filter(this::isCached)).hasSizeLessThanOrEqualTo(2);
+  }
+
+  @Test
+  void evictsTheVersionsFromWhichTheChainHasReturned() {
+    List<Model> models = computeUnrelatedModels();
+    recordChain(models, 100);
+    cache.setChainBatch(50);
+
+    cache.evictTables(null, 50);
+
+    assertThat(models.stream().filter(this::isCached)).hasSizeLessThanOrEqualTo(2);
+  }
+
+  /** Each has arrays of its own, so together they exceed the cache's limit. */
+  private List<Model> computeUnrelatedModels() {
+    return IntStream.range(2, 7)
+        .mapToObj(customer -> computeUpdate(learner.createInitialModel(), customer))
+        .toList();
+  }
+
+  private void recordChain(List<Model> models, long firstBatch) {
+    for (int index = 0; index < models.size(); index++) {
+      cache.setChainBatch(firstBatch + index);
+      cache.recordLatest(models.get(index).getHashedWeights().getTable());
+    }
   }
 
   private Model computeUpdate(Model model, int customer) {
@@ -96,7 +154,7 @@ class TableCacheTest {
   private void advanceCheckpoint(Model model) {
     WeightTable table = model.getHashedWeights().getTable();
     cache.recordLatest(table);
-    cache.evictTables(table.getReference());
+    cache.evictTables(table.getReference(), 0);
   }
 
   private boolean isCached(Model model) {

@@ -84,7 +84,7 @@ class TableLoaderTest {
     WeakReference<WeightTable> base = startLoad();
     WeightTable unrelated = getTable(computeUpdate(learner.createInitialModel(), 3));
     cache.recordLatest(unrelated);
-    cache.evictTables(unrelated.getReference());
+    cache.evictTables(unrelated.getReference(), 0);
     System.gc();
 
     assertThat(base.get()).isNull();
