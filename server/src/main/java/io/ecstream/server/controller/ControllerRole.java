@@ -138,7 +138,12 @@ public final class ControllerRole implements Role {
 
   @Override
   public Optional<String> findFailure() {
-    return consensus.hasWriteFailed() ? Optional.of(DISK_FAILURE) : consensus.findRefusal();
+    if (consensus.hasWriteFailed()) {
+      return Optional.of(DISK_FAILURE);
+    }
+    String cause =
+        consensus.isDiskSlow() ? "its disk is slow" : "it is in no quorum of controllers";
+    return consensus.findRefusal().or(() -> isHealthy() ? Optional.empty() : Optional.of(cause));
   }
 
   /** Returns the ids of the sources and sinks that the applied log has removed. */

@@ -234,7 +234,10 @@ public final class SinkRole implements Role {
     }
     upgradeRequests.poll(nowNanos);
     services.poll(
-        () -> isHealthy() && pair.checkCurrent(producer.getCheckpoint().getNextBatch(), nowNanos),
+        // A joining sink may be the remedy for a checkpoint that does not advance.
+        () ->
+            findResultFailure().isEmpty()
+                && pair.checkCurrent(producer.getCheckpoint().getNextBatch(), nowNanos),
         nowNanos);
     return producer.getCheckpoint().getNextBatch() < state.getOrder().getNextBatch()
         ? BUSY_POLL_INTERVAL_NANOS
@@ -248,12 +251,46 @@ public final class SinkRole implements Role {
 
   @Override
   public boolean isHealthy() {
-    return canProduceResults() && isReachable() && !hasLostResults() && findInputLoss().isEmpty();
+    return findFailure().isEmpty();
   }
 
   @Override
   public Optional<String> findFailure() {
-    return findInputLoss().map(InputLoss::describeLoss);
+    return findResultFailure().or(() -> reporter.findFailure(environment.getNanoTime()));
+  }
+
+  private Optional<String> findResultFailure() {
+    if (findInputLoss().isPresent()) {
+      return findInputLoss().map(InputLoss::describeLoss);
+    }
+    if (!services.getReplica().isConnected()) {
+      return Optional.of("no controller with a quorum answers");
+    }
+    if (hasLostResults()) {
+      return Optional.of("a retained result is missing on every running node");
+    }
+    if (!isReachable()) {
+      return Optional.of("no source or sink of another zone reaches it");
+    }
+    return producer.isStalled(environment.getNanoTime())
+        ? Optional.of(describeStall())
+        : Optional.empty();
+  }
+
+  private String describeStall() {
+    String cause;
+    if (!store.hasCapacity()) {
+      cause = "its disk does not take the earlier results";
+    } else if (getMetadata().getSkips().findSurvey() != null) {
+      cause = "'ecstream cluster skip-lost' has stopped the scoring";
+    } else if (!services.getDispatchStages().canDispatch()) {
+      cause = "it reaches too few processors";
+    } else if (!tables.loader().isInMemory(getCheckpoint().getModel())) {
+      cause = "it is loading the model's table";
+    } else {
+      cause = "it waits for a holder or the processors";
+    }
+    return "micro-batch %d has no results: %s".formatted(getCheckpoint().getNextBatch(), cause);
   }
 
   /** Returns whether a retained result is missing on every running node. */
