@@ -202,7 +202,10 @@ class RollingUpgradeTest {
         });
   }
 
-  /** Restarts the nodes one at a time, and compares what each sink has retained meanwhile. */
+  /**
+   * Restarts the nodes one at a time, and compares what each sink has retained meanwhile. New
+   * events must get their results while a node is down (P5, P8).
+   */
   private void restartNodes(String name, List<String> nodeIds, String classPath) throws Exception {
     audit.retainResults();
     for (String nodeId : nodeIds) {
@@ -211,6 +214,8 @@ class RollingUpgradeTest {
           config.getNode(nodeId).role() == NodeRole.PROCESSOR,
           () -> {
             cluster.killNodes(List.of(nodeId));
+            Thread.sleep(100); // Some events become due after the node's exit.
+            clients.awaitResults();
             startNode(nodeId, classPath);
           });
     }

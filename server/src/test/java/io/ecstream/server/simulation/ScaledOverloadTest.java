@@ -25,18 +25,20 @@ final class ScaledOverloadTest {
 
   /** Proposals wait in one queue with the copies and the pieces, as in a router. */
   @Test
-  @ExpectedFailure(
-      value = "an overload lowers the output if it delays the sources' proposals",
-      isDeterministic = false)
+  @ExpectedFailure("an overload lowers the output if it delays the sources' proposals")
   void anOverloadDoesNotLowerTheOutputOnLinksWithASharedQueue() {
-    ScaledCluster run = new ScaledCluster(1, 4, DELAY_MILLIS, Link.PROCESSOR_OUTPUT, 400_000_000);
-    for (String sourceId : run.cluster.config.getNodeIds(NodeRole.SOURCE)) {
-      var _ =
-          new GrayFaults(run.cluster)
-              .limitLinkWithSharedQueue((senderId, _) -> senderId.equals(sourceId), 2_000_000);
-    }
+    // Over half of the seeds fail, so an unrelated change of the schedule does not let all pass.
+    for (long seed = 1; seed <= 20; seed++) {
+      ScaledCluster run =
+          new ScaledCluster(seed, 4, DELAY_MILLIS, Link.PROCESSOR_OUTPUT, 400_000_000);
+      for (String sourceId : run.cluster.config.getNodeIds(NodeRole.SOURCE)) {
+        var _ =
+            new GrayFaults(run.cluster)
+                .limitLinkWithSharedQueue((senderId, _) -> senderId.equals(sourceId), 2_000_000);
+      }
 
-    assertOutputUnderOverload(run, 10);
+      assertOutputUnderOverload(run, 10);
+    }
   }
 
   /** The smallest credit window takes these links longer than the timeout of a scoring outage. */
