@@ -1,5 +1,7 @@
 package io.ecstream.server.monitoring;
 
+import io.ecstream.server.security.NodeCertificates;
+import io.ecstream.server.security.TlsContexts;
 import io.ecstream.server.transport.EventLoops;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
@@ -21,23 +23,28 @@ public final class MonitoringServer {
   /**
    * Serves {@code endpoints}, keyed by path, until {@code group} shuts down.
    *
-   * @param tls the current server context, or null for plaintext. With it, a client that has no
-   *     certificate gets only the status of {@code /health} and {@code /live}.
+   * @param certificates null for plaintext. With them, a client that has no certificate gets only
+   *     the status of {@code /health} and {@code /live}.
    */
   public static void start(
       EventLoopGroup group,
       String address,
-      @Nullable Supplier<SslContext> tls,
+      @Nullable NodeCertificates certificates,
       AccessPolicy policy,
       Map<String, HttpEndpoint> endpoints) {
+    Supplier<SslContext> tls =
+        certificates == null
+            ? null
+            : certificates.addContext(TlsContexts::createOptionalAuthServerContext);
     EventLoops.bindListener(
         group,
         address,
         new ChannelInitializer<>() {
           @Override
           protected void initChannel(Channel channel) {
-            if (tls != null) {
+            if (certificates != null && tls != null) {
               channel.pipeline().addLast(tls.get().newHandler(channel.alloc()));
+              certificates.watchClientConnection(channel);
             }
             channel
                 .pipeline()

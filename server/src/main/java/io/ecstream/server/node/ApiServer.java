@@ -24,8 +24,12 @@ import io.grpc.netty.NettyServerBuilder;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannel;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.ssl.SslContext;
@@ -87,7 +91,7 @@ final class ApiServer {
     ConnectionLimiter connectionLimiter = new ConnectionLimiter();
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(new InetSocketAddress(hostPort.host(), hostPort.port()))
-            .channelFactory(connectionLimiter::createListener)
+            .channelFactory(() -> createListener(connectionLimiter, certificates))
             .bossEventLoopGroup(group)
             .workerEventLoopGroup(group)
             .withChildOption(ChannelOption.ALLOCATOR, ByteBufAllocator.DEFAULT)
@@ -123,6 +127,25 @@ final class ApiServer {
     } catch (IOException e) {
       throw EventLoops.createBindError(address, e);
     }
+  }
+
+  /** gRPC offers no other access to the channels of its connections. */
+  private static ServerChannel createListener(
+      ConnectionLimiter connectionLimiter, @Nullable NodeCertificates certificates) {
+    ServerChannel listener = connectionLimiter.createListener();
+    if (certificates != null) {
+      listener
+          .pipeline()
+          .addLast(
+              new ChannelInboundHandlerAdapter() {
+                @Override
+                public void channelRead(ChannelHandlerContext context, Object accepted) {
+                  certificates.watchClientConnection((Channel) accepted);
+                  context.fireChannelRead(accepted);
+                }
+              });
+    }
+    return listener;
   }
 
   private static SslContext createTlsContext(TlsMaterial material) {

@@ -9,6 +9,7 @@ import io.ecstream.server.consensus.Consensus;
 import io.ecstream.server.consensus.ControllerDirectory;
 import io.ecstream.server.runtime.NodeRemovedException;
 import io.ecstream.server.runtime.Role;
+import io.ecstream.server.security.TlsContexts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,6 +81,7 @@ public final class NodeMain {
   /** Starts the node and never returns. An uncaught exception on any thread halts the process. */
   public static void run(Path configFile, String nodeId) {
     DnsCache.limitTimeToLive();
+    TlsContexts.disableSessionResumption();
     LogQueue log = LogQueue.replaceStandardError();
     FailureHandler failureHandler = new FailureHandler(log);
     Thread.setDefaultUncaughtExceptionHandler(failureHandler);

@@ -16,7 +16,6 @@ import io.ecstream.server.runtime.NodeExecutors;
 import io.ecstream.server.runtime.ProcessEnvironment;
 import io.ecstream.server.runtime.Role;
 import io.ecstream.server.security.NodeCertificates;
-import io.ecstream.server.security.TlsContexts;
 import io.ecstream.server.transport.EventLoops;
 import io.ecstream.server.transport.IoLoop;
 import io.ecstream.server.transport.NettyNetwork;
@@ -141,9 +140,7 @@ final class NodeProcess {
             ? transportThreads.setupGroup()
             : EventLoops.createGroup("http", 1),
         httpAddress,
-        certificates == null
-            ? null
-            : certificates.addContext(TlsContexts::createOptionalAuthServerContext),
+        certificates,
         new AccessPolicy(TargetHeader.formatValue(config.clusterId(), node.id()), role::isRemoved),
         endpoints);
   }

@@ -5,8 +5,11 @@ import io.ecstream.config.certificates.Identity;
 import io.ecstream.config.certificates.IdentityFiles;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
@@ -20,8 +23,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The TLS contexts of a node, which follow its files. New connections use the current contexts, and
- * established ones stay open. Thread-safe.
+ * The TLS contexts of a node, which follow its files. New connections use the current contexts. An
+ * established one ends once the peer's certificate has expired or lost its authority. Thread-safe.
  */
 public final class NodeCertificates {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeCertificates.class);
@@ -29,6 +32,8 @@ public final class NodeCertificates {
 
   private final IdentityFiles files;
   private final List<Function<TlsMaterial, SslContext>> factories = new ArrayList<>();
+
+  private final TlsConnectionSet connections = new TlsConnectionSet();
 
   /** By the index of the factory. */
   private volatile List<SslContext> contexts = List.of();
@@ -63,6 +68,37 @@ public final class NodeCertificates {
     return () -> contexts.get(index);
   }
 
+  /** Includes the connection of a client in the checks. Its TLS handler may be added later. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public void watchClientConnection(Channel channel) {
+    Runnable closeTask =
+        () -> {
+          // From the head of the pipeline: HTTP/2 would wait for the open calls to end.
+          if (channel.isOpen()) {
+            channel.pipeline().firstContext().close();
+          }
+        };
+    connections.addConnection(
+        channel, new TlsConnection(channel, material.getCertificate(), closeTask, null));
+  }
+
+  /**
+   * Adds a TLS handler to a connection with a node, and includes it in the checks.
+   *
+   * @param createHandler uses a context of {@link #addContext}
+   * @param replaceTask opens a connection with the current certificates in place of this one, on
+   *     the channel's event loop; null if the peer has dialed
+   */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public void secureNodeConnection(
+      Channel channel, Supplier<SslHandler> createHandler, @Nullable Runnable replaceTask) {
+    // Read before the context, so that a reload in between causes a replacement.
+    X509Certificate localCertificate = material.getCertificate();
+    channel.pipeline().addLast(createHandler.get());
+    connections.addConnection(
+        channel, new TlsConnection(channel, localCertificate, channel::close, replaceTask));
+  }
+
   public void registerMeters(MeterRegistry registry) {
     registerValidity(registry, "node", () -> material.getCertificate());
     registerValidity(registry, "authority", () -> material.getAuthority());
@@ -73,7 +109,21 @@ public final class NodeCertificates {
     Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("certificate-reloader").daemon().factory())
         .scheduleWithFixedDelay(
-            this::reloadFiles, CHECK_PERIOD_SECONDS, CHECK_PERIOD_SECONDS, TimeUnit.SECONDS);
+            () -> checkCertificates(Instant.now()),
+            CHECK_PERIOD_SECONDS,
+            CHECK_PERIOD_SECONDS,
+            TimeUnit.SECONDS);
+  }
+
+  /** Reloads the files, and checks each open connection against them at the time {@code now}. */
+  public void checkCertificates(Instant now) {
+    reloadFiles();
+    try {
+      connections.checkConnections(material, now);
+    } catch (RuntimeException e) {
+      // The executor would silently cancel all later checks.
+      LOGGER.error("The check of the open connections failed", e);
+    }
   }
 
   /**

@@ -12,6 +12,14 @@ import javax.net.ssl.SSLException;
 public final class TlsContexts {
   private TlsContexts() {}
 
+  /**
+   * A resumed session skips the check of its certificate, which may have expired. Netty reads the
+   * property once, so call this before any use of TLS.
+   */
+  public static void disableSessionResumption() {
+    System.setProperty("jdk.tls.server.enableSessionTicketExtension", "false");
+  }
+
   public static SslContext createServerContext(TlsMaterial material) {
     return buildContext(prepareServerContext(material));
   }

@@ -1,5 +1,6 @@
 package io.ecstream.server.security;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.ecstream.config.ConfigException;
 import io.ecstream.config.certificates.Credential;
@@ -16,7 +17,9 @@ import java.security.cert.PKIXBuilderParameters;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509CertSelector;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.Comparator;
+import java.util.Date;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -70,23 +73,42 @@ public record TlsMaterial(
                   loaded.getCertificate().getSubjectX500Principal()));
     }
     try {
-      X509CertSelector target = new X509CertSelector();
-      target.setCertificate(getCertificate());
-      PKIXBuilderParameters parameters =
-          new PKIXBuilderParameters(
-              authorities.stream()
-                  .map(authority -> new TrustAnchor(authority, null))
-                  .collect(Collectors.toSet()),
-              target);
-      parameters.setRevocationEnabled(false);
-      parameters.addCertStore(
-          CertStore.getInstance(
-              "Collection", new CollectionCertStoreParameters(credential.chain())));
-      CertPathBuilder.getInstance("PKIX").build(parameters);
+      verifyChain(credential.chain(), Instant.now());
     } catch (GeneralSecurityException e) {
       throw new ConfigException(
           "no authority in ca.pem has signed the node's certificate: " + e.getMessage(), e);
     }
+  }
+
+  /** Returns the earliest expiry on the path from an authority to the first of {@code chain}. */
+  @CanIgnoreReturnValue
+  @SuppressWarnings("JavaUtilDate") // PKIXParameters has no other setter.
+  Instant verifyChain(List<X509Certificate> chain, Instant now) throws GeneralSecurityException {
+    X509CertSelector target = new X509CertSelector();
+    target.setCertificate(chain.getFirst());
+    PKIXBuilderParameters parameters =
+        new PKIXBuilderParameters(
+            authorities.stream()
+                .map(authority -> new TrustAnchor(authority, null))
+                .collect(Collectors.toSet()),
+            target);
+    parameters.setRevocationEnabled(false);
+    parameters.setDate(Date.from(now));
+    parameters.addCertStore(
+        CertStore.getInstance("Collection", new CollectionCertStoreParameters(chain)));
+    return CertPathBuilder.getInstance("PKIX")
+        .build(parameters)
+        .getCertPath()
+        .getCertificates()
+        .stream()
+        .map(certificate -> getExpiry((X509Certificate) certificate))
+        .min(Comparator.naturalOrder())
+        .orElse(getExpiry(chain.getFirst()));
+  }
+
+  @SuppressWarnings("JavaUtilDate") // X509Certificate has no other accessors.
+  static Instant getExpiry(X509Certificate certificate) {
+    return certificate.getNotAfter().toInstant();
   }
 
   private boolean isIssuer(X509Certificate authority) {

@@ -3,6 +3,7 @@ package io.ecstream.server.transport;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
+import io.ecstream.server.security.TlsConnection;
 import io.ecstream.server.wire.Handshake;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The connections that peers have opened to this node. A new one replaces the one with the same
- * peer and index, which a restart or a partition has left half-open.
+ * peer and index, which a restart or a partition has left half-open, or whose certificates are
+ * outdated.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class Acceptor extends ChannelInitializer<Channel> {
@@ -129,7 +131,12 @@ final class Acceptor extends ChannelInitializer<Channel> {
               connections.remove(key, connection);
               sendQueues.remove(peerId, connection.sendQueue());
             });
-    if (replaced != null) {
+    if (replaced == null) {
+      return;
+    }
+    if (TlsConnection.hasOtherCertificates(replaced.channel(), channel)) {
+      ConnectionDrain.closeAfterDrain(replaced.channel(), channel);
+    } else {
       replaced.channel().close();
     }
   }

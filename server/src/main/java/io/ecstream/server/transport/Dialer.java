@@ -17,13 +17,17 @@ import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one connection to a peer open, until it is stopped or its event loop shuts down. It
  * resolves the peer's host name, tries each address until one completes the handshake, and repeats
  * both after the reconnect delay.
+ *
+ * <p>A connection with an outdated certificate stays in use until its replacement is established.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class Dialer {
@@ -37,6 +41,10 @@ final class Dialer {
   private final Deque<InetAddress> untriedAddresses = new ArrayDeque<>();
   private volatile @Nullable SendQueue sendQueue;
   private @Nullable Channel currentChannel;
+
+  /** Being established while {@code currentChannel} is in use. */
+  private @Nullable Channel replacementChannel;
+
   private boolean isStopped;
 
   /** The address of the last established connection, which is tried first. */
@@ -77,6 +85,9 @@ final class Dialer {
     eventLoop.execute(
         () -> {
           isStopped = true;
+          if (replacementChannel != null) {
+            replacementChannel.close();
+          }
           if (currentChannel != null) {
             currentChannel.close();
           }
@@ -92,18 +103,40 @@ final class Dialer {
   }
 
   private void dialNextAddress() {
-    sendQueue = null;
     if (isStopped || eventLoop.isShuttingDown()) {
       return;
     }
     if (untriedAddresses.isEmpty()) {
       eventLoop.schedule(this::startDialing, type.reconnectDelayMillis, TimeUnit.MILLISECONDS);
     } else {
-      openConnection(untriedAddresses.remove());
+      openConnection(untriedAddresses.remove(), channel -> currentChannel = channel);
     }
   }
 
-  private void openConnection(InetAddress hostAddress) {
+  private void replaceConnection(Channel outdated, InetAddress hostAddress) {
+    if (outdated.equals(currentChannel)
+        && sendQueue != null
+        && replacementChannel == null
+        && !isStopped) {
+      openConnection(hostAddress, channel -> replacementChannel = channel);
+    }
+  }
+
+  private void handleClose(Channel channel) {
+    if (channel.equals(replacementChannel)) {
+      replacementChannel = null;
+    } else if (channel.equals(currentChannel)) {
+      sendQueue = null;
+      currentChannel = replacementChannel;
+      replacementChannel = null;
+      if (currentChannel == null) {
+        dialNextAddress();
+      }
+    }
+  }
+
+  /** {@code recordChannel} runs before any event of the channel. */
+  private void openConnection(InetAddress hostAddress, Consumer<Channel> recordChannel) {
     ChannelFuture connect =
         new Bootstrap()
             .group(eventLoop)
@@ -113,19 +146,19 @@ final class Dialer {
             // A dead peer is dialed often, so the real handlers are added only on success.
             .handler(new ChannelInboundHandlerAdapter())
             .connect(new InetSocketAddress(hostAddress, address.port()));
-    currentChannel = connect.channel();
+    recordChannel.accept(connect.channel());
     connect.addListener(
         outcome -> {
           if (outcome.isSuccess()) {
             startHandshake(connect.channel(), hostAddress);
           } else {
-            dialNextAddress();
+            handleClose(connect.channel());
           }
         });
   }
 
   private void startHandshake(Channel channel, InetAddress hostAddress) {
-    channel.closeFuture().addListener(closed -> dialNextAddress());
+    channel.closeFuture().addListener(closed -> handleClose(channel));
     channel.attr(ConnectionErrorHandler.PEER_ID).set(peerId);
     pipelineBuilder.startDialedHandshake(
         channel,
@@ -133,6 +166,7 @@ final class Dialer {
         address,
         type,
         connectionIndex,
+        () -> replaceConnection(channel, hostAddress),
         handshake -> {
           acceptPeer(channel, handshake);
           preferredAddress = hostAddress;
@@ -147,5 +181,10 @@ final class Dialer {
               .formatted(peerId, address, handshake.getSenderId()));
     }
     sendQueue = pipelineBuilder.startMessaging(channel, peerId, type, connectionIndex);
+    if (channel.equals(replacementChannel)) {
+      ConnectionDrain.closeAfterDrain(Objects.requireNonNull(currentChannel), channel);
+      currentChannel = channel;
+      replacementChannel = null;
+    }
   }
 }

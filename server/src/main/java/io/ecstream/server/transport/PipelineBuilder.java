@@ -55,6 +55,7 @@ final class PipelineBuilder {
   private final ConfigComparison configComparison;
   private final VersionGate versionGate;
   private final Handshake handshake;
+  private final @Nullable NodeCertificates certificates;
   private final @Nullable Supplier<SslContext> serverTls;
   private final @Nullable Supplier<SslContext> clientTls;
   private final Optional<Identity> identity;
@@ -87,6 +88,7 @@ final class PipelineBuilder {
             .setSenderId(nodeId)
             .setConfig(configComparison.getDigest())
             .build();
+    this.certificates = certificates;
     this.serverTls =
         certificates == null ? null : certificates.addContext(TlsContexts::createServerContext);
     this.clientTls =
@@ -103,23 +105,27 @@ final class PipelineBuilder {
   }
 
   void startAcceptedHandshake(Channel channel, HandshakeHandler.Completion completion) {
-    if (serverTls != null) {
-      channel.pipeline().addLast(serverTls.get().newHandler(channel.alloc()));
+    if (certificates != null && serverTls != null) {
+      certificates.secureNodeConnection(
+          channel, () -> serverTls.get().newHandler(channel.alloc()), null);
     }
     startHandshake(channel, handshake, ACCEPTED_HANDSHAKE_TIMEOUT_MILLIS, completion);
   }
 
+  /** {@code replaceTask} runs when a certificate of the connection is outdated. */
   void startDialedHandshake(
       Channel channel,
       String peerId,
       HostPort address,
       LinkType type,
       int connectionIndex,
+      Runnable replaceTask,
       HandshakeHandler.Completion completion) {
-    if (clientTls != null) {
-      channel
-          .pipeline()
-          .addLast(clientTls.get().newHandler(channel.alloc(), address.host(), address.port()));
+    if (certificates != null && clientTls != null) {
+      certificates.secureNodeConnection(
+          channel,
+          () -> clientTls.get().newHandler(channel.alloc(), address.host(), address.port()),
+          replaceTask);
     }
     Handshake indexed =
         handshake.toBuilder().setReceiverId(peerId).setConnectionIndex(connectionIndex).build();

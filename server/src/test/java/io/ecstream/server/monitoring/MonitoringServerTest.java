@@ -2,14 +2,16 @@ package io.ecstream.server.monitoring;
 
 import static io.ecstream.server.transport.SocketFixtures.createConfig;
 import static io.ecstream.server.transport.SocketFixtures.createNode;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.ecstream.config.HostPort;
 import io.ecstream.config.certificates.CertificateGenerator;
 import io.ecstream.config.certificates.IdentityFiles;
 import io.ecstream.server.runtime.Role;
 import io.ecstream.server.security.NodeCertificates;
-import io.ecstream.server.security.TlsContexts;
 import io.ecstream.server.transport.EventLoops;
 import io.ecstream.server.transport.LoopbackPorts;
 import io.ecstream.server.transport.SocketFixtures;
@@ -18,10 +20,10 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -32,7 +34,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -162,12 +163,30 @@ class MonitoringServerTest {
     }
   }
 
-  private void startTlsServer() {
+  @Test
+  void closesAConnectionWhoseCertificateHasExpired() throws Exception {
+    NodeCertificates certificates = startTlsServer();
+    HostPort endpoint = HostPort.parse(address);
+    try (Socket socket =
+        createClientContext(IdentityFiles.locate(directory, "client"))
+            .getSocketFactory()
+            .createSocket(endpoint.host(), endpoint.port())) {
+      socket.setSoTimeout((int) SocketFixtures.TIMEOUT.toMillis());
+      socket.getOutputStream().write("GET /live HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+      assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 200");
+
+      certificates.checkCertificates(SocketFixtures.AFTER_EXPIRY);
+
+      assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).endsWith("live\n");
+    }
+  }
+
+  @CanIgnoreReturnValue
+  private NodeCertificates startTlsServer() {
     writeCertificates(directory);
-    startServer(
-        Runnable::run,
-        new NodeCertificates(IdentityFiles.locate(directory, "sink-0"))
-            .addContext(TlsContexts::createOptionalAuthServerContext));
+    NodeCertificates certificates = new NodeCertificates(IdentityFiles.locate(directory, "sink-0"));
+    startServer(Runnable::run, certificates);
+    return certificates;
   }
 
   private void writeCertificates(Path tlsDirectory) {
@@ -190,14 +209,14 @@ class MonitoringServerTest {
     return ((JdkSslContext) tls.build()).context();
   }
 
-  private void startServer(Executor roleExecutor, @Nullable Supplier<SslContext> tls) {
+  private void startServer(Executor roleExecutor, @Nullable NodeCertificates certificates) {
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     ProcessMetrics.registerMeters(registry);
     HealthEndpoint health = new HealthEndpoint(new IdleRole(), roleExecutor, () -> failure);
     MonitoringServer.start(
         group,
         address,
-        tls,
+        certificates,
         new AccessPolicy("test/sink-0", nodeId -> removedIds.contains(nodeId)),
         Map.of(
             "/health",

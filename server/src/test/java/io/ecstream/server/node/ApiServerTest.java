@@ -17,6 +17,7 @@ import io.ecstream.server.transport.SocketFixtures;
 import io.grpc.BindableService;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
+import io.grpc.ClientCall;
 import io.grpc.ClientInterceptors;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
@@ -37,6 +38,7 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -77,6 +79,58 @@ class ApiServerTest {
     try {
       assertThat(callEcho(channel, ResultsGrpc.SERVICE_NAME).getCode()).isEqualTo(resultsCode);
       assertThat(callEcho(channel, AdminGrpc.SERVICE_NAME).getCode()).isEqualTo(adminCode);
+    } finally {
+      channel.shutdownNow();
+      server.shutdownNow();
+      group.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+  }
+
+  @Test
+  void endsAnOpenCallWhoseCertificateHasExpired(@TempDir Path directory) throws IOException {
+    String address = LoopbackPorts.allocateAddress();
+    String service = ResultsGrpc.SERVICE_NAME;
+    CertificateGenerator.writeCertificates(createConfig(directory, createNode("sink-0", address)));
+    NodeCertificates certificates = new NodeCertificates(IdentityFiles.locate(directory, "sink-0"));
+    EventLoopGroup group = EventLoops.createGroup("test", 1);
+    Server server =
+        ApiServer.start(
+            group,
+            address,
+            "test",
+            certificates,
+            new SimpleMeterRegistry(),
+            List.of(createEchoService(service)));
+    IdentityFiles files = IdentityFiles.locate(directory, "client");
+    ManagedChannel channel =
+        Grpc.newChannelBuilder(
+                address,
+                TlsChannelCredentials.newBuilder()
+                    .trustManager(files.authorityFile().toFile())
+                    .keyManager(files.certificateFile().toFile(), files.keyFile().toFile())
+                    .build())
+            .build();
+    try {
+      CompletableFuture<Status.Code> outcome = new CompletableFuture<>();
+      channel
+          .newCall(
+              createEchoMethod(service).toBuilder()
+                  .setType(MethodDescriptor.MethodType.BIDI_STREAMING)
+                  .build(),
+              CallOptions.DEFAULT)
+          .start(
+              new ClientCall.Listener<>() {
+                @Override
+                public void onClose(Status status, Metadata trailers) {
+                  outcome.complete(status.getCode());
+                }
+              },
+              new Metadata());
+      assertThat(callEcho(channel, service)).isEqualTo(Status.OK);
+
+      certificates.checkCertificates(SocketFixtures.AFTER_EXPIRY);
+
+      assertThat(outcome).succeedsWithin(SocketFixtures.TIMEOUT).isEqualTo(Status.Code.UNAVAILABLE);
     } finally {
       channel.shutdownNow();
       server.shutdownNow();

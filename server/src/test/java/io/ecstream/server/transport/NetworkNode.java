@@ -7,6 +7,7 @@ import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.StoreRecord;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
@@ -14,6 +15,7 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A started {@link NettyNetwork} whose role thread is the thread that calls {@link
@@ -24,6 +26,7 @@ final class NetworkNode implements AutoCloseable {
 
   final NettyNetwork network;
 
+  private final @Nullable NodeCertificates certificates;
   private final TransportThreads threads =
       TransportThreads.create(2, (_, failure) -> failure.printStackTrace());
   private final MeterRegistry registry = new SimpleMeterRegistry();
@@ -31,14 +34,8 @@ final class NetworkNode implements AutoCloseable {
   private final Queue<Delivery> deliveries = new ArrayDeque<>();
 
   NetworkNode(ClusterConfig config, String nodeId) {
-    network =
-        new NettyNetwork(
-            config,
-            nodeId,
-            NodeCertificates.readIfConfigured(config, nodeId),
-            threads,
-            roleTasks::add,
-            registry);
+    certificates = NodeCertificates.readIfConfigured(config, nodeId);
+    network = new NettyNetwork(config, nodeId, certificates, threads, roleTasks::add, registry);
     threads.mainLoop().startWithoutRole();
     network.start((senderId, message) -> deliveries.add(new Delivery(senderId, message)));
   }
@@ -63,6 +60,10 @@ final class NetworkNode implements AutoCloseable {
   /** Runs {@code task} on the thread that a node's role would have. */
   void runOnMainLoop(Runnable task) {
     threads.mainLoop().execute(task);
+  }
+
+  void checkCertificates(Instant now) {
+    Objects.requireNonNull(certificates).checkCertificates(now);
   }
 
   void waitForConnection(String peerId) {

@@ -10,6 +10,7 @@ import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BooleanSupplier;
@@ -18,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 /** Configurations on free loopback ports, for tests with real sockets. */
 public final class SocketFixtures {
   public static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  /** Generated certificates are valid for 10 years. */
+  public static final Instant AFTER_EXPIRY = Instant.now().plus(Duration.ofDays(4000));
+
   public static final Job JOB = Job.withDefaults(List.of(new Feature("distance_km", 0, 1)));
 
   private SocketFixtures() {}
