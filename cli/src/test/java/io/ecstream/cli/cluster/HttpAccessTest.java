@@ -1,21 +1,32 @@
 package io.ecstream.cli.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.HostPort;
 import io.ecstream.config.NodeConfig;
+import io.ecstream.config.NodeRole;
 import io.ecstream.config.certificates.IdentityFiles;
 import io.ecstream.launcher.LocalCluster;
 import io.ecstream.launcher.MonitoringClient;
 import io.ecstream.launcher.NodeState;
 import io.ecstream.launcher.NodeStatus;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -76,6 +87,55 @@ class HttpAccessTest {
   void refusesTheRemovedCertificate(String nodeId) throws IOException {
     await().atMost(TIMEOUT).until(() -> requestMetrics(removedClient, nodeId) == 403);
     assertThat(requestMetrics(new MonitoringClient(config), nodeId)).isEqualTo(200);
+  }
+
+  @Test
+  void aSinkThatCannotReadTheLogRefusesTheRemovedCertificate() throws Exception {
+    List<String> controllerIds = config.getNodeIds(NodeRole.CONTROLLER);
+    LocalCluster cluster = openCluster();
+    cluster.killNodes(controllerIds);
+    cluster.killNodes(List.of("sink-0"));
+    try {
+      cluster.startNodes(List.of("sink-0"));
+      await()
+          .atMost(TIMEOUT)
+          .ignoreExceptionsInstanceOf(IOException.class)
+          .until(() -> requestMetrics(new MonitoringClient(config), "sink-0") == 200);
+
+      assertThat(requestMetrics(removedClient, "sink-0")).isEqualTo(403);
+    } finally {
+      cluster.startNodes(controllerIds);
+      cluster.waitUntilServing(LocalCluster.SERVING_TIMEOUT, _ -> {});
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sink-0", "controller-0", "processor-0"})
+  void resumesNoSession(String nodeId) throws IOException {
+    IdentityFiles files = Objects.requireNonNull(IdentityFiles.findFiles(config, "client"));
+    SSLContext context =
+        ((JdkSslContext)
+                SslContextBuilder.forClient()
+                    .sslProvider(SslProvider.JDK)
+                    .trustManager(files.authorityFile().toFile())
+                    .keyManager(files.certificateFile().toFile(), files.keyFile().toFile())
+                    .build())
+            .context();
+    HostPort address = HostPort.parse(Objects.requireNonNull(config.getNode(nodeId).httpAddress()));
+    Set<Long> creationTimes = new HashSet<>();
+    for (int count = 0; count < 2; count++) {
+      try (SSLSocket socket =
+          (SSLSocket) context.getSocketFactory().createSocket(address.host(), address.port())) {
+        socket.getOutputStream().write("GET /live HTTP/1.0\r\n\r\n".getBytes(UTF_8));
+        assertThat(socket.getInputStream().readAllBytes()).isNotEmpty();
+        // A resumed session has the creation time of the first.
+        long creationTime = socket.getSession().getCreationTime();
+        creationTimes.add(creationTime);
+        await().until(() -> System.currentTimeMillis() > creationTime);
+      }
+    }
+
+    assertThat(creationTimes).hasSize(2);
   }
 
   @Test

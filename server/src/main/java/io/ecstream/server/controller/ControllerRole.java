@@ -146,9 +146,9 @@ public final class ControllerRole implements Role {
     return consensus.findRefusal().or(() -> isHealthy() ? Optional.empty() : Optional.of(cause));
   }
 
-  /** Returns the ids of the sources and sinks that the applied log has removed. */
-  public List<String> listRemovedIds() {
-    return state.getMembers().getMembership().getRemovedIdsList();
+  /** Returns the state of the applied log. */
+  public MetadataState getState() {
+    return state;
   }
 
   /** Returns the longest acceptable delay before the next call. */

@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the role of a node, and starts it once its {@link NodePreparation} is complete. */
 final class NodeAssembly {
@@ -77,7 +78,7 @@ final class NodeAssembly {
     JobUpdateWarmUp.warmUpJobUpdates();
     preparation.join();
     ControllerRole controller = new ControllerRole(environment, config, consensus);
-    process.startRole(controller, controller::listRemovedIds, Map.of());
+    process.startRole(controller, () -> listRemovedIds(controller.getState()), Map.of());
     new LossDeclarations(node)
         .startWatching(
             config, node.id(), lostId -> environment.execute(() -> consensus.declareLost(lostId)));
@@ -114,8 +115,10 @@ final class NodeAssembly {
     process.watchProcessors(configFile, sink.getView());
   }
 
-  private static List<String> listRemovedIds(MetadataState state) {
-    return state.getMembers().getMembership().getRemovedIdsList();
+  private static @Nullable List<String> listRemovedIds(MetadataState state) {
+    return state.getAppliedCount() == 0
+        ? null
+        : state.getMembers().getMembership().getRemovedIdsList();
   }
 
   private NodeStorage openStorage() {

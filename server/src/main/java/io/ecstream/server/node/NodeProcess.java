@@ -101,12 +101,15 @@ final class NodeProcess {
   /**
    * Connects {@code nodeRole} to the other nodes, starts polling it, and reports its health.
    *
-   * @param removedIds returns, on the role thread, the nodes that may not use the HTTP port
+   * @param removedIds returns, on the role thread, the nodes that may not use the HTTP port, or
+   *     null until the node has read the log
    * @param roleEndpoints further HTTP endpoints, keyed by path
    */
   void startRole(
-      Role nodeRole, Supplier<List<String>> removedIds, Map<String, HttpEndpoint> roleEndpoints) {
-    RemovalObserver role = new RemovalObserver(nodeRole, removedIds);
+      Role nodeRole,
+      Supplier<@Nullable List<String>> removedIds,
+      Map<String, HttpEndpoint> roleEndpoints) {
+    RemovalObserver role = new RemovalObserver(nodeRole, config, removedIds);
     network.start(role::handleMessage);
     executors.role().start(role);
     String httpAddress = node.httpAddress();

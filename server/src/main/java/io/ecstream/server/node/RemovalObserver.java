@@ -1,26 +1,38 @@
 package io.ecstream.server.node;
 
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeConfig;
 import io.ecstream.server.runtime.Role;
 import io.ecstream.server.wire.NodeMessage;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a role, and publishes the ids of the removed members for other threads. */
 final class RemovalObserver implements Role {
   private final Role role;
-  private final Supplier<List<String>> removedIdsSupplier;
-  private volatile List<String> removedIds = List.of();
+  private final ClusterConfig config;
+  private final Supplier<@Nullable List<String>> removedIdsSupplier;
+  private volatile @Nullable List<String> removedIds;
 
-  /** {@code removedIdsSupplier} is called on the role thread, and returns an immutable list. */
-  RemovalObserver(Role role, Supplier<List<String>> removedIdsSupplier) {
+  /**
+   * {@code removedIdsSupplier} is called on the role thread. It returns an immutable list, or null
+   * until the node has read the log.
+   */
+  RemovalObserver(
+      Role role, ClusterConfig config, Supplier<@Nullable List<String>> removedIdsSupplier) {
     this.role = role;
+    this.config = config;
     this.removedIdsSupplier = removedIdsSupplier;
   }
 
-  /** Thread-safe. */
+  /** Until the log is read, every node that the file lacks counts as removed. Thread-safe. */
   boolean isRemoved(String nodeId) {
-    return removedIds.contains(nodeId);
+    List<String> knownIds = removedIds;
+    return knownIds == null
+        ? config.nodes().stream().map(NodeConfig::id).noneMatch(nodeId::equals)
+        : knownIds.contains(nodeId);
   }
 
   @Override

@@ -101,10 +101,10 @@ public final class ProcessorRole implements Role {
     if (getRemovedIds().contains(senderId)) {
       return;
     }
+    removedMembers.recordMemberMessage(environment.getNanoTime());
     switch (message.getKindCase()) {
       case REMOVAL_NOTICE ->
-          removedMembers.recordReport(
-              message.getRemovalNotice().getRemovedIdsList(), environment.getNanoTime());
+          removedMembers.recordReport(message.getRemovalNotice().getRemovedIdsList());
       case PIECES -> handlePieces(message);
       case MODEL_VERSIONS ->
           handleModelVersions(message.getModelVersions(), message.getHistoryPosition());
@@ -116,7 +116,7 @@ public final class ProcessorRole implements Role {
   @Override
   public long poll() {
     evictDispatches();
-    removedMembers.expireReports(environment.getNanoTime());
+    removedMembers.expireReports();
     return PROCESSOR_POLL_INTERVAL_NANOS;
   }
 

@@ -169,7 +169,7 @@ public final class Timeouts {
   /** Sources and sinks repeat the ids of the removed members to the processors at this interval. */
   public static final long REMOVAL_NOTICE_INTERVAL_NANOS = MILLISECONDS.toNanos(2000);
 
-  /** A processor refuses a removed member for this long after the last notice. */
+  /** A processor forgets a removal once the members have sent only other messages for this long. */
   public static final long REMOVAL_NOTICE_TIMEOUT_NANOS = 5 * REMOVAL_NOTICE_INTERVAL_NANOS;
 
   /** A processor keeps a piece without its model, or the reverse, for this long. */
