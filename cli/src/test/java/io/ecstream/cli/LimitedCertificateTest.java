@@ -204,14 +204,32 @@ class LimitedCertificateTest {
   }
 
   @Test
-  void sendsFilesOnlyWithThePrefixOfProduce(@TempDir Path directory) throws IOException {
+  void sendsFilesUnderThePrefixOfItsCertificate(@TempDir Path directory) throws IOException {
     Path input =
         Files.writeString(directory.resolve("a.csv"), "stream,event_id,label,x,y\na,1,,1,2\n");
-    Path configFile = prepareMachine(directory.resolve("loader"), "--producer-prefix=csv-");
+    for (String name : List.of("bonn", "ulm")) {
+      Path machine = directory.resolve(name);
+      Path configFile = prepareMachine(machine, "--producer-prefix=" + name + "/");
+      Object[] command = {"produce", "--config", configFile, "--index-directory", machine, input};
+      runSuccessfully(command);
+      assertThat(runSuccessfully(command).errors()).contains("Nothing to send");
+    }
+    Path readerFile = prepareMachine(directory.resolve("reader"), "--subscription=default");
+    Path sharedFile = prepareMachine(directory.resolve("loader"), "--producer-prefix=csv-");
 
-    assertThat(runForFailure("produce", "--config", limitedConfigFile, input))
+    assertThat(runForFailure("produce", "--config", readerFile, input))
         .contains("does not permit the producer id 'csv-");
-    runSuccessfully("produce", "--config", configFile, input);
+    // The index names an id that this certificate cannot read, so the rows are not repeated.
+    assertThat(
+            runForFailure(
+                "produce",
+                "--config",
+                sharedFile,
+                "--index-directory",
+                directory.resolve("ulm"),
+                input))
+        .contains("does not permit the producer id 'ulm/csv-");
+    runSuccessfully("produce", "--config", sharedFile, input);
   }
 
   @Test

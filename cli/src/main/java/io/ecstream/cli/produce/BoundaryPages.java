@@ -51,7 +51,8 @@ final class BoundaryPages {
   /** The stored form of a null final progress. */
   private static final InputProgress NO_PROGRESS = new InputProgress(-1, 0);
 
-  private static final String PAGE_ID_PREFIX = InputRegistry.ID_PREFIX + "ranges-";
+  /** Follows the prefix of the registry. */
+  private static final String PAGE_ID_PREFIX = "ranges-";
 
   /** Earlier releases fail at the cursor of an input without ids, and do not read these pages. */
   private static final String UNKEYED_PAGE_ID_PREFIX = PAGE_ID_PREFIX + "unkeyed-";
@@ -77,9 +78,9 @@ final class BoundaryPages {
 
   private BoundaryPages(InputRegistry registry, String pageIdPrefix) throws InterruptedException {
     this.registry = registry;
-    this.pageIdPrefix = pageIdPrefix;
+    this.pageIdPrefix = registry.idPrefix() + pageIdPrefix;
     for (int pageIndex = 0; ; pageIndex++) {
-      CommittedState page = registry.fetchUnlessDeleted(pageIdPrefix + pageIndex);
+      CommittedState page = registry.fetchUnlessDeleted(this.pageIdPrefix + pageIndex);
       if (page != null && page.cursor().isEmpty()) {
         break;
       }

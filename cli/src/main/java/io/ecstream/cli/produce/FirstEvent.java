@@ -16,21 +16,21 @@ record FirstEvent(EventColumns hashedColumns) {
   }
 
   /** Returns the default producer id of an input that starts with this event. */
-  String deriveProducerId() {
-    return formatId(computeHash());
+  String deriveProducerId(String idPrefix) {
+    return formatId(idPrefix, computeHash());
   }
 
   /** Returns the ids that release 0.2.0 may have derived, which include label and weight. */
-  List<String> deriveLabelledIds() {
+  List<String> deriveLabelledIds(String idPrefix) {
     return List.of(hashedColumns, replaceLabel(hashedColumns, 0), replaceLabel(hashedColumns, 1))
         .stream()
-        .map(event -> formatId(PrefixDigest.hashEvents(event)))
+        .map(event -> formatId(idPrefix, PrefixDigest.hashEvents(event)))
         .toList();
   }
 
   /** The id depends only on the stream and the event id. */
-  String deriveAliasPageId(int pageIndex) {
-    return formatId(hashWithoutLabel(hashedColumns.toBuilder().clearFeatures().build()))
+  String deriveAliasPageId(String idPrefix, int pageIndex) {
+    return formatId(idPrefix, hashWithoutLabel(hashedColumns.toBuilder().clearFeatures().build()))
         + "-aliases-"
         + pageIndex;
   }
@@ -47,7 +47,7 @@ record FirstEvent(EventColumns hashedColumns) {
         .build();
   }
 
-  private static String formatId(ByteString hash) {
-    return InputRegistry.ID_PREFIX + HexFormat.of().formatHex(hash.toByteArray());
+  private static String formatId(String idPrefix, ByteString hash) {
+    return idPrefix + HexFormat.of().formatHex(hash.toByteArray());
   }
 }

@@ -33,23 +33,27 @@ import org.jspecify.annotations.Nullable;
  * <p>The first event determines the id. If it was corrected, it has an alias for that id. The key
  * of an alias is the event's stream and id, which several inputs can share, so its value is an
  * append-only list of pages.
+ *
+ * @param idPrefix the start of every producer id that {@code produce} derives
  */
-record InputRegistry(ClientConfig config, ProducerInspector inspector) implements ProducerStates {
+record InputRegistry(ClientConfig config, ProducerInspector inspector, String idPrefix)
+    implements ProducerStates {
   private record Alias(String producerId, ByteString eventHash) {}
-
-  /** The prefix of every producer id that {@code produce} derives. */
-  static final String ID_PREFIX = "csv-";
 
   private static final ByteString ALIAS_FORMAT_VERSION = ByteString.copyFrom(new byte[] {7});
   private static final ByteString PATH_FORMAT_VERSION = ByteString.copyFrom(new byte[] {10});
   private static final long FIRST_BACKOFF_MILLIS = 50;
   private static final long MAX_BACKOFF_MILLIS = 5_000;
 
+  InputRegistry(ClientConfig config, ProducerInspector inspector) {
+    this(config, inspector, ProducerIdPrefix.selectPrefix(config));
+  }
+
   /** Returns the ids with committed events whose input had {@code realPath} or that first event. */
   List<CommittedState> fetchProducers(@Nullable Path realPath, FirstEvent firstEvent)
       throws IOException, InterruptedException {
-    Set<String> baseIds = new LinkedHashSet<>(firstEvent.deriveLabelledIds());
-    baseIds.add(firstEvent.deriveProducerId());
+    Set<String> baseIds = new LinkedHashSet<>(firstEvent.deriveLabelledIds(idPrefix));
+    baseIds.add(firstEvent.deriveProducerId(idPrefix));
     baseIds.addAll(fetchAliasIds(firstEvent));
     Set<CommittedState> producers = new LinkedHashSet<>();
     fetchPathProducer(realPath).ifPresent(producers::add);
@@ -94,7 +98,7 @@ record InputRegistry(ClientConfig config, ProducerInspector inspector) implement
   /** Maps {@code realPath} and {@code firstEvent} to {@code producerId}. */
   void commitInput(@Nullable Path realPath, FirstEvent firstEvent, String producerId)
       throws IOException, InterruptedException {
-    if (!producerId.startsWith(firstEvent.deriveProducerId())) {
+    if (!producerId.startsWith(firstEvent.deriveProducerId(idPrefix))) {
       commitAlias(firstEvent, producerId);
     }
     ByteString cursor = PATH_FORMAT_VERSION.concat(ByteString.copyFromUtf8(producerId));
@@ -113,7 +117,7 @@ record InputRegistry(ClientConfig config, ProducerInspector inspector) implement
     output.writeByte(0);
     ByteString entry = bytes.toByteString();
     for (int pageIndex = 0; ; pageIndex++) {
-      CommittedState page = fetchUnlessDeleted(event.deriveAliasPageId(pageIndex));
+      CommittedState page = fetchUnlessDeleted(event.deriveAliasPageId(idPrefix, pageIndex));
       if (page == null) {
         continue;
       }
@@ -130,7 +134,7 @@ record InputRegistry(ClientConfig config, ProducerInspector inspector) implement
   List<String> fetchAliasIds(FirstEvent event) throws IOException, InterruptedException {
     List<String> producerIds = new ArrayList<>();
     for (int pageIndex = 0; ; pageIndex++) {
-      CommittedState page = fetchUnlessDeleted(event.deriveAliasPageId(pageIndex));
+      CommittedState page = fetchUnlessDeleted(event.deriveAliasPageId(idPrefix, pageIndex));
       if (page == null) {
         continue;
       }
@@ -208,9 +212,9 @@ record InputRegistry(ClientConfig config, ProducerInspector inspector) implement
     return cursor.isEmpty() ? cursor : cursor.substring(formatVersion.size());
   }
 
-  private static String derivePathId(Path realPath) {
+  private String derivePathId(Path realPath) {
     String hash =
         Hashing.sha256().hashString(realPath.toString(), StandardCharsets.UTF_8).toString();
-    return ID_PREFIX + "path-" + hash.substring(0, 2 * PrefixDigest.HASH_BYTES);
+    return idPrefix + "path-" + hash.substring(0, 2 * PrefixDigest.HASH_BYTES);
   }
 }

@@ -57,9 +57,9 @@ record ProducerSelector(
       return Optional.empty();
     }
     List<String> usedIds = otherInputs.stream().map(other -> other.state().producerId()).toList();
-    String producerId = firstEvent.deriveProducerId();
+    String producerId = firstEvent.deriveProducerId(registry.idPrefix());
     for (int ordinal = 2; usedIds.contains(producerId); ordinal++) {
-      producerId = firstEvent.deriveProducerId() + "-" + ordinal;
+      producerId = firstEvent.deriveProducerId(registry.idPrefix()) + "-" + ordinal;
     }
     return Optional.of(new Candidate(layout, registry.inspector().fetchState(producerId)));
   }
