@@ -3,6 +3,7 @@ package io.ecstream.server.security;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.certificates.Identity;
 import io.ecstream.config.certificates.IdentityFiles;
+import io.ecstream.server.security.TlsConnection.Tolerance;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
@@ -79,7 +80,9 @@ public final class NodeCertificates {
           }
         };
     connections.addConnection(
-        channel, new TlsConnection(channel, material.getCertificate(), closeTask, null));
+        channel,
+        new TlsConnection(
+            channel, material.getCertificate(), Tolerance.drawForClient(), closeTask, null));
   }
 
   /**
@@ -96,7 +99,8 @@ public final class NodeCertificates {
     X509Certificate localCertificate = material.getCertificate();
     channel.pipeline().addLast(createHandler.get());
     connections.addConnection(
-        channel, new TlsConnection(channel, localCertificate, channel::close, replaceTask));
+        channel,
+        new TlsConnection(channel, localCertificate, Tolerance.NODE, channel::close, replaceTask));
   }
 
   public void registerMeters(MeterRegistry registry) {

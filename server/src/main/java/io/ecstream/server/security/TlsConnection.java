@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
@@ -25,17 +26,27 @@ public final class TlsConnection {
 
   static final AttributeKey<TlsConnection> KEY = AttributeKey.valueOf("ecstream.tlsConnection");
 
-  /**
-   * The checks that a connection survives once its authority is removed. Nodes load their files at
-   * different times, so a dialer can need several attempts to replace it.
-   */
-  static final int MAX_UNTRUSTED_CHECK_COUNT = 6;
+  /** The checks that a connection survives with an expired, or with an untrusted certificate. */
+  record Tolerance(int expiredCheckCount, int untrustedCheckCount) {
+    /** Nodes load their files at different times, so a replacement can need several attempts. */
+    static final Tolerance NODE = new Tolerance(0, 6);
+
+    /**
+     * Clients reconnect only after the close, and many share a certificate. A random count spreads
+     * their handshakes. The minimum lets every node load its new certificate first.
+     */
+    static Tolerance drawForClient() {
+      int checkCount = ThreadLocalRandom.current().nextInt(5);
+      return new Tolerance(checkCount, 2 + checkCount);
+    }
+  }
 
   /** A dialer replaces a connection this long before the peer's certificate expires. */
-  static final Duration REPLACEMENT_LEAD_TIME = Duration.ofMinutes(1);
+  private static final Duration REPLACEMENT_LEAD_TIME = Duration.ofMinutes(1);
 
   private final Channel channel;
   private final X509Certificate localCertificate;
+  private final Tolerance tolerance;
   private final Runnable closeTask;
   private final @Nullable Runnable replaceTask;
   private final @Nullable SSLSession session;
@@ -44,14 +55,17 @@ public final class TlsConnection {
   private Instant peerExpiry = Instant.MAX;
   private boolean isTrusted;
   private int untrustedCheckCount;
+  private int expiredCheckCount;
 
   TlsConnection(
       Channel channel,
       X509Certificate localCertificate,
+      Tolerance tolerance,
       Runnable closeTask,
       @Nullable Runnable replaceTask) {
     this.channel = channel;
     this.localCertificate = localCertificate;
+    this.tolerance = tolerance;
     this.closeTask = closeTask;
     this.replaceTask = replaceTask;
     // The transport removes the TLS handler after the handshake.
@@ -78,7 +92,9 @@ public final class TlsConnection {
       verifyChain(peerChain, material, now);
     }
     untrustedCheckCount = isTrusted ? 0 : untrustedCheckCount + 1;
-    if (now.isAfter(peerExpiry) || untrustedCheckCount > MAX_UNTRUSTED_CHECK_COUNT) {
+    expiredCheckCount = now.isAfter(peerExpiry) ? expiredCheckCount + 1 : 0;
+    if (expiredCheckCount > tolerance.expiredCheckCount()
+        || untrustedCheckCount > tolerance.untrustedCheckCount()) {
       return Action.CLOSE;
     }
     boolean isOutdated =

@@ -175,7 +175,7 @@ class MonitoringServerTest {
       socket.getOutputStream().write("GET /live HTTP/1.1\r\n\r\n".getBytes(UTF_8));
       assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 200");
 
-      certificates.checkCertificates(SocketFixtures.AFTER_EXPIRY);
+      SocketFixtures.expireCertificates(certificates);
 
       assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).endsWith("live\n");
     }

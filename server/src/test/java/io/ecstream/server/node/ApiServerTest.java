@@ -128,7 +128,7 @@ class ApiServerTest {
               new Metadata());
       assertThat(callEcho(channel, service)).isEqualTo(Status.OK);
 
-      certificates.checkCertificates(SocketFixtures.AFTER_EXPIRY);
+      SocketFixtures.expireCertificates(certificates);
 
       assertThat(outcome).succeedsWithin(SocketFixtures.TIMEOUT).isEqualTo(Status.Code.UNAVAILABLE);
     } finally {

@@ -8,6 +8,7 @@ import io.ecstream.config.NodeRole;
 import io.ecstream.config.Settings;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
+import io.ecstream.server.security.NodeCertificates;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -21,7 +22,7 @@ public final class SocketFixtures {
   public static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   /** Generated certificates are valid for 10 years. */
-  public static final Instant AFTER_EXPIRY = Instant.now().plus(Duration.ofDays(4000));
+  static final Instant AFTER_EXPIRY = Instant.parse("2200-01-01T00:00:00Z");
 
   public static final Job JOB = Job.withDefaults(List.of(new Feature("distance_km", 0, 1)));
 
@@ -46,6 +47,15 @@ public final class SocketFixtures {
       String clusterId, Job job, @Nullable Path tlsDirectory, NodeConfig... nodes) {
     return new ClusterConfig(
         clusterId, job, 1, 0, List.of("default"), Settings.DEFAULTS, tlsDirectory, List.of(nodes));
+  }
+
+  /**
+   * Runs as many checks as the connection of a client can survive its certificate, and one more.
+   */
+  public static void expireCertificates(NodeCertificates certificates) {
+    for (int count = 0; count < 5; count++) {
+      certificates.checkCertificates(AFTER_EXPIRY);
+    }
   }
 
   public static void waitUntil(String description, BooleanSupplier condition) {
