@@ -12,7 +12,7 @@ public final class FileSync {
   /** Makes the content of a file, or the entries of a directory, survive power loss. */
   public static void syncPath(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(/* metaData= */ true);
+      FileWrites.runWrite(path, () -> channel.force(/* metaData= */ true));
     }
   }
 

@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import io.ecstream.cli.csv.ResultFormat;
 import io.ecstream.files.FileIdentity;
 import io.ecstream.files.FileSync;
+import io.ecstream.files.FileWrites;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -295,7 +296,7 @@ final class OutputState implements Closeable {
       start.put(rows.slice(rows.position(), Math.min(rows.remaining(), start.remaining())));
       head = Arrays.copyOf(start.array(), start.position());
     }
-    rowBuffer.writeBytes(rows.duplicate(), endBytes);
+    FileWrites.runWrite(paths.stateFile(), () -> rowBuffer.writeBytes(rows.duplicate(), endBytes));
     endBytes += rows.remaining();
     nextOffset = endOffset;
     recordToken(token);
@@ -358,7 +359,7 @@ final class OutputState implements Closeable {
     history.writeFields(fields.position(HISTORY_OFFSET));
     fields.flip();
     while (fields.hasRemaining()) {
-      channel.write(fields, fields.position());
+      FileWrites.runWrite(paths.stateFile(), () -> channel.write(fields, fields.position()));
     }
   }
 
@@ -369,7 +370,7 @@ final class OutputState implements Closeable {
 
   private void syncChannel() throws IOException {
     try {
-      channel.force(false);
+      FileWrites.runWrite(paths.stateFile(), () -> channel.force(false));
     } catch (IOException e) {
       synchronized (this) {
         isRowBufferIntact = false;

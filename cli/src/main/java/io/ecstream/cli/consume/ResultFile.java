@@ -5,6 +5,7 @@ import io.ecstream.cli.csv.ResultFormat;
 import io.ecstream.files.FileIdentity;
 import io.ecstream.files.FileLostException;
 import io.ecstream.files.FileSync;
+import io.ecstream.files.FileWrites;
 import io.ecstream.protocol.v1.Subscription;
 import java.io.Closeable;
 import java.io.EOFException;
@@ -151,7 +152,7 @@ final class ResultFile implements ResultOutput, Closeable {
   @Override
   public long confirmDelivery() throws IOException {
     long offset = writtenOffset;
-    channel.force(false);
+    syncChannel();
     state.syncRows();
     verifyOutput();
     return offset;
@@ -194,12 +195,13 @@ final class ResultFile implements ResultOutput, Closeable {
     if (completeBytes == 0) {
       appendBytes(StandardCharsets.UTF_8.encode(format.getHeaderLine()));
       // Synced before any row, so that the header identifies the file after a power loss.
-      channel.force(false);
+      syncChannel();
       layout = new ResultFileLayout(position, position, expectedFileBytes, expectedFileBytes);
     }
     FileSync.syncPath(state.paths.getDirectory());
     try {
-      syncUncommittedRows(channel, layout);
+      ResultFileLayout scannedLayout = layout;
+      FileWrites.runWrite(state.paths.file(), () -> syncUncommittedRows(channel, scannedLayout));
       state.recordOpening(channel, layout, position);
     } catch (EOFException | NoSuchFileException _) {
       throw saveRecentRows();
@@ -282,8 +284,12 @@ final class ResultFile implements ResultOutput, Closeable {
 
   private void appendBytes(ByteBuffer bytes) throws IOException {
     while (bytes.hasRemaining()) {
-      expectedFileBytes += channel.write(bytes);
+      FileWrites.runWrite(state.paths.file(), () -> expectedFileBytes += channel.write(bytes));
     }
+  }
+
+  private void syncChannel() throws IOException {
+    FileWrites.runWrite(state.paths.file(), () -> channel.force(false));
   }
 
   private void dropTornTailIfVerified() throws IOException {

@@ -1,5 +1,6 @@
 package io.ecstream.cli.index;
 
+import io.ecstream.files.FileWrites;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -71,12 +72,12 @@ record SortedRun(List<ByteBuffer> chunks, long entryCount) {
         }
         if (!buffer.hasRemaining() || remaining == 1) {
           for (buffer.flip(); buffer.hasRemaining(); ) {
-            output.write(buffer);
+            FileWrites.runWrite(file, () -> output.write(buffer));
           }
           buffer.clear();
         }
       }
-      output.force(/* metaData= */ true);
+      FileWrites.runWrite(file, () -> output.force(/* metaData= */ true));
     }
   }
 

@@ -523,6 +523,23 @@ class ConsumeCommandTest {
   }
 
   @Test
+  void namesTheFileThatCannotBeWritten() throws Exception {
+    produceEvents();
+    ProcessBuilder builder =
+        JavaProcess.createProcessBuilder(
+            List.of("-XX:TieredStopAtLevel=1", "-XX:-UsePerfData"),
+            Main.class.getName(),
+            List.of("consume", config, "--until-end", "--output=" + directory.resolve("a.csv")));
+    builder.command().addAll(0, List.of("bash", "-c", "ulimit -f 4 && exec \"$@\"", "bash"));
+
+    try (JavaProcess consume = new JavaProcess(builder.redirectErrorStream(true).start())) {
+      assertThat(consume.process().getInputStream())
+          .asString(UTF_8)
+          .containsPattern("cannot write .*a\\.csv.*: File too large");
+    }
+  }
+
+  @Test
   void namesTheCommittedOffsetWhenThePipeReaderCrashes() throws Exception {
     try (JavaProcess consume = startConsume("-", "--count=" + (firstOffset + 2 * ROW_COUNT))) {
       try (InputStream pipe = openPipe(consume, "-")) {
