@@ -85,22 +85,25 @@ final class NodeConnections {
 
   /**
    * Connects idle channels if {@code connectsIdle}, and overrides gRPC's reconnect backoff of 1 s
-   * to 2 minutes. A failing channel is replaced if the TLS files have changed, since its
-   * certificate may have expired.
+   * to 2 minutes. A channel that needs a connection is replaced if the TLS files have changed,
+   * since its certificate may have expired.
    */
   void connectChannels(boolean connectsIdle, long nowMillis) {
     channels.forEach(
         (connectionIndex, channel) -> {
-          if (channel.getState(connectsIdle) != ConnectivityState.TRANSIENT_FAILURE) {
+          ConnectivityState state = channel.getState(false);
+          if (state == ConnectivityState.READY
+              || (state == ConnectivityState.IDLE && !connectsIdle)) {
             return;
           }
           credentials.reloadFiles(nowMillis);
-          if (credentials.getCurrent().equals(channelCredentials.get(connectionIndex))) {
-            channel.resetConnectBackoff();
-          } else {
+          if (!credentials.getCurrent().equals(channelCredentials.get(connectionIndex))) {
             channel.shutdown();
             channels.put(connectionIndex, createChannel(connectionIndex));
+          } else if (state == ConnectivityState.TRANSIENT_FAILURE) {
+            channel.resetConnectBackoff();
           }
+          getChannel(connectionIndex).getState(connectsIdle);
         });
   }
 
