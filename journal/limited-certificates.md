@@ -18,6 +18,6 @@ The interceptor admits a fixed list of methods, so a new method is denied until 
 on gRPC's thread would race with the role thread, which sends its responses.
 
 A subscription's filter already limits what its readers see. Limiting a producer to streams would need a check of each request's dictionary, and was not built.
-There is still no revocation.
+There is no revocation list; [a renewal of the authority](bugs/operations/connection-outlasts-certificate.md) withdraws a key.
 
 **Test:** `LimitedCertificateTest` makes each call with a limited certificate against a real cluster.

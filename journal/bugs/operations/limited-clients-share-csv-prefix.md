@@ -1,0 +1,9 @@
+# Limited users of `produce` could fence each other
+
+- **Found by:** an independent model tester, by reading.
+- **Symptom:** `produce` refused every limited certificate without the prefix `csv-`. With it, a client could open any other's producer id, and overwrite the records of its inputs.
+- **Cause:** the prefix of the derived ids was a constant.
+- **Fix:** the ids are under the certificate's own prefix, such as `kiel/csv-`. A certificate that permits `csv-` keeps its ids, so stored inputs are still recognized, and its holders stay exposed to each other until it is replaced.
+- **Rejected:** taking the first of several prefixes. A renewal with one more prefix could change the ids, and every file would be sent again. `produce` refuses that case.
+- **Test:** `LimitedCertificateTest`, `ProducerIdPrefixTest`.
+- **Cost:** `produce` does not detect an overlap with the inputs of another prefix. If its index has such an input, it exits 1, because it may not read that id.
