@@ -268,7 +268,7 @@ final class OutputState implements Closeable {
     byte[] newHead =
         RowBuffer.readBytes(source, 0, layout.hasRows() ? Math.min(length, MAX_HEAD_BYTES) : 0)
             .array();
-    RowBuffer newBuffer = rowBuffer.loadOutput(source, length);
+    RowBuffer newBuffer = rowBuffer.loadOutput(source, length, paths.stateFile());
     inode = readInode();
     rowBuffer = newBuffer;
     isRowBufferIntact = true;

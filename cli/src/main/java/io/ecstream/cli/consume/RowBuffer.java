@@ -1,10 +1,12 @@
 package io.ecstream.cli.consume;
 
+import io.ecstream.files.FileWrites;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 
 /**
  * The part of an {@link OutputState} file that holds the recent bytes of the output. A ring buffer
@@ -30,15 +32,16 @@ record RowBuffer(FileChannel channel, long overflowPosition, long ringOrigin) {
   }
 
   /** Copies the recent bytes of {@code output} and syncs them. Returns the buffer that has them. */
-  RowBuffer loadOutput(FileChannel output, long endBytes) throws IOException {
+  RowBuffer loadOutput(FileChannel output, long endBytes, Path stateFile) throws IOException {
     RowBuffer buffer = new RowBuffer(channel, NO_OVERFLOW, ringOrigin);
     for (long start = buffer.getStartBytes(endBytes);
         start < endBytes;
         start += COPY_BUFFER_BYTES) {
-      buffer.writeBytes(
-          readBytes(output, start, Math.min(endBytes - start, COPY_BUFFER_BYTES)), start);
+      long position = start;
+      ByteBuffer bytes = readBytes(output, start, Math.min(endBytes - start, COPY_BUFFER_BYTES));
+      FileWrites.runWrite(stateFile, () -> buffer.writeBytes(bytes, position));
     }
-    channel.force(false);
+    FileWrites.runWrite(stateFile, () -> channel.force(false));
     return buffer;
   }
 

@@ -26,7 +26,7 @@ class CredentialReloadTest {
             new TlsFiles(certificate, certificate, directory.resolve("client.key")));
     IoThread thread = IoThread.acquireThread("test");
     EventLoop loop = thread.getLoop();
-    try (ServerSocket node = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+    try (ServerSocket node = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       NodeConnections connections =
           new NodeConnections(
               "127.0.0.1:" + node.getLocalPort(), credentials, false, loop, index -> loop);
