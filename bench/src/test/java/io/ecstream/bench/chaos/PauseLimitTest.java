@@ -22,8 +22,8 @@ import org.junit.jupiter.api.Test;
 /**
  * P5 and P8 on real processes, in a form that a starved machine cannot fail. Results must arrive
  * while the nodes stay paused. A fault is repeated until it meets its time limit once, and a miss
- * counts only between two control intervals without a fault that meet the limit. So this finds a
- * pause that every such fault causes, but not an occasional one.
+ * counts only between two control intervals without a fault that meet the limit, with at most half
+ * of its delay. So this finds a pause that every such fault causes, but not an occasional one.
  */
 @SuppressWarnings("NullAway.Init") // The test sets the fields before it calls any other method.
 @Tag("process")
@@ -105,7 +105,7 @@ class PauseLimitTest {
       if (faultMillis <= limitMillis) {
         return;
       }
-      if (controlMillis <= limitMillis / 2) {
+      if (controlMillis <= Math.min(limitMillis, faultMillis / 2)) {
         misses.add(outcome);
       }
       assertThat(misses).as("misses of %.0f ms", limitMillis).hasSizeLessThan(MAX_MISS_COUNT);
