@@ -1,14 +1,16 @@
 """Channels to the nodes of one role, and unary calls on whichever node answers."""
 
+import functools
 import queue
 import secrets
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any, TypeVar
 
 import grpc
 from google.protobuf.message import Message
 
+from ecstream._bulk_attempt import BulkAttempt
 from ecstream._channels import UNARY_CONNECTION_INDEX, Channels
 from ecstream._forks import check_process, record_close, record_open
 from ecstream.config import ClientConfig
@@ -23,12 +25,9 @@ OLDER_RELEASE_MESSAGE = (
 RETRY_DELAY_SECONDS = 0.02
 _HEDGE_DELAY_SECONDS = 0.2
 _ATTEMPT_TIMEOUT_SECONDS = 5
-# gRPC cannot represent an infinite timeout.
-_MAX_ATTEMPT_TIMEOUT_SECONDS = 86_400
-# gRPC does not report the progress of an upload, so a request gets the time that it takes at
-# 1 Mbit/s. Its pings detect a silent node meanwhile.
-_MIN_UPLOAD_BYTES_PER_SECOND = 125_000
-_MAX_UPLOAD_HEDGE_DELAY_SECONDS = 5
+# A hedge of a request of this size would share a slow link with the first attempt.
+_MIN_UPLOAD_BYTES = 16 << 10
+_UPLOAD_HEDGE_DELAY_SECONDS = 5
 _CLUSTER_ID_HEADER = "ecstream-cluster-id"
 _CLUSTER_MISMATCH_CODE = grpc.StatusCode.FAILED_PRECONDITION
 _RETRYABLE_CODES = frozenset(
@@ -152,39 +151,46 @@ class Nodes:
         response_type: type[ResponseT],
         hedge_delay_seconds: float = _HEDGE_DELAY_SECONDS,
         *,
-        waits_for_scoring: bool = False,
+        is_bulk: bool = False,
         timeout_seconds: float | None = None,
     ) -> ResponseT:
         """Makes an idempotent call of `method`, such as Ingest/GetJob.
 
         While a node does not answer, the call is repeated on the next one without cancelling the
-        first, so a slow call still completes. With `waits_for_scoring`, an attempt has the timeout
-        of the call, because a new one would also wait for the events committed since the first.
-        `timeout_seconds` replaces the configured timeout. The upload is allowed for in addition.
+        first, so a slow call still completes. With `is_bulk`, the timeout counts from the end of
+        the upload, and does not expire during a transfer. An attempt then has no timeout of its
+        own, because a new one would repeat the transfer, and also wait for the scoring of the
+        events committed since the first. `timeout_seconds` replaces the configured timeout.
         """
         if timeout_seconds is None:
             timeout_seconds = self._timeout_seconds
-        upload_seconds = request.ByteSize() / _MIN_UPLOAD_BYTES_PER_SECOND
-        hedge_delay_seconds += min(upload_seconds, _MAX_UPLOAD_HEDGE_DELAY_SECONDS)
-        attempt_timeout_seconds = upload_seconds + (
-            min(timeout_seconds, _MAX_ATTEMPT_TIMEOUT_SECONDS)
-            if waits_for_scoring
-            else _ATTEMPT_TIMEOUT_SECONDS
-        )
+        if is_bulk and request.ByteSize() >= _MIN_UPLOAD_BYTES:
+            hedge_delay_seconds = _UPLOAD_HEDGE_DELAY_SECONDS
         attempts: dict[int, Any] = {}
+        attempt: Any
         finished_indexes: queue.SimpleQueue[int] = queue.SimpleQueue()
         failures = dict.fromkeys(range(len(self)), "no response")
         deadline = time.monotonic() + timeout_seconds
         next_index = self._first_index
         try:
-            while (now := time.monotonic()) < deadline + (upload_seconds if attempts else 0):
+            while (now := time.monotonic()) < deadline or (
+                is_bulk
+                and any(
+                    now - attempt.get_progress_time(now) < timeout_seconds
+                    for attempt in attempts.values()
+                )
+            ):
+                # No attempt starts after the deadline, or repeated transfers could extend it.
                 if next_index not in attempts and now < deadline:
-                    attempts[next_index] = self.start_attempt(
-                        next_index, method, request, attempt_timeout_seconds
-                    )
-                    attempts[next_index].add_done_callback(
-                        lambda _, index=next_index: finished_indexes.put(index)
-                    )
+                    on_end = functools.partial(finished_indexes.put, next_index)
+                    if is_bulk:
+                        attempt = self._start_bulk_attempt(next_index, method, request, on_end)
+                    else:
+                        attempt = self.start_attempt(
+                            next_index, method, request, _ATTEMPT_TIMEOUT_SECONDS
+                        )
+                        attempt.add_done_callback(lambda _, on_end=on_end: on_end())
+                    attempts[next_index] = attempt
                 next_index = (next_index + 1) % len(self)
                 try:
                     index = finished_indexes.get(timeout=hedge_delay_seconds)
@@ -231,3 +237,12 @@ class Nodes:
         channels = self._channels
         attempt.add_done_callback(lambda call: channels.record_status(address, call.code()))
         return attempt
+
+    def _start_bulk_attempt(
+        self, index: int, method: str, request: Message, on_end: Callable[[], None]
+    ) -> BulkAttempt:
+        channel = self.get_channel(index, UNARY_CONNECTION_INDEX)
+        start_call = functools.partial(
+            channel.stream_stream(f"/ecstream.v1.{method}"), metadata=self.call_metadata
+        )
+        return BulkAttempt(start_call, request.SerializeToString(), on_end)

@@ -238,7 +238,7 @@ class AdminClient:
         """Like `export_model`, for a job with or without hashed columns."""
         request = messages.ExportModelRequest(includes_job=job_epoch is not None)
         response = self._get_nodes().call_method(
-            "Admin/ExportModel", request, messages.ExportModelResponse, waits_for_scoring=True
+            "Admin/ExportModel", request, messages.ExportModelResponse, is_bulk=True
         )
         if job_epoch not in (None, response.job_epoch):
             raise ClientError(
@@ -282,7 +282,7 @@ class AdminClient:
         )
         return (
             self._get_nodes()
-            .call_method("Admin/ImportModel", request, messages.ImportModelResponse)
+            .call_method("Admin/ImportModel", request, messages.ImportModelResponse, is_bulk=True)
             .first_offset
         )
 
