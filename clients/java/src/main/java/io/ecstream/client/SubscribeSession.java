@@ -9,7 +9,6 @@ import io.ecstream.protocol.v1.OffsetRange;
 import io.ecstream.protocol.v1.ResultsGrpc;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
-import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.Status;
@@ -42,8 +41,7 @@ final class SubscribeSession implements ResultReceiver.Transport, ResultReceiver
   private final ResultQueue queue;
   private final ResultReceiver receiver;
   private final CompletableFuture<SubscribeRequest> acceptance = new CompletableFuture<>();
-  private final Map<Endpoint, ClientCall<SubscribeRequest, SubscribeResponse>> calls =
-      new HashMap<>();
+  private final Map<Endpoint, CallListener> calls = new HashMap<>();
   private long tickCount;
   private boolean isStopped;
   private boolean isPollScheduled;
@@ -153,14 +151,16 @@ final class SubscribeSession implements ResultReceiver.Transport, ResultReceiver
 
   @Override
   public void openCall(Endpoint endpoint, SubscribeRequest request) {
+    ResponseProgress progress = new ResponseProgress();
     var call =
         channels.createCall(
             channels.getNodeIndex(endpoint.address()),
             endpoint.stripeIndex(),
             ResultsGrpc.getSubscribeMethod(),
-            CallOptions.DEFAULT);
-    calls.put(endpoint, call);
-    call.start(new CallListener(endpoint, call), new Metadata());
+            progress.createCallOptions());
+    CallListener listener = new CallListener(endpoint, call, progress);
+    calls.put(endpoint, listener);
+    call.start(listener, new Metadata());
     call.sendMessage(request);
     call.halfClose();
   }
@@ -168,12 +168,17 @@ final class SubscribeSession implements ResultReceiver.Transport, ResultReceiver
   @Override
   public void cancelCall(Endpoint endpoint) {
     channels.cancelCall(
-        Objects.requireNonNull(calls.remove(endpoint)), "the subscriber abandoned the call");
+        Objects.requireNonNull(calls.remove(endpoint)).call, "the subscriber abandoned the call");
   }
 
   @Override
   public void requestResponse(Endpoint endpoint) {
-    Objects.requireNonNull(calls.get(endpoint)).request(1);
+    Objects.requireNonNull(calls.get(endpoint)).call.request(1);
+  }
+
+  @Override
+  public boolean pollProgress(Endpoint endpoint) {
+    return Objects.requireNonNull(calls.get(endpoint)).progress.pollProgress();
   }
 
   @Override
@@ -265,15 +270,20 @@ final class SubscribeSession implements ResultReceiver.Transport, ResultReceiver
   private final class CallListener extends ClientCall.Listener<SubscribeResponse> {
     private final Endpoint endpoint;
     private final ClientCall<SubscribeRequest, SubscribeResponse> call;
+    private final ResponseProgress progress;
 
-    CallListener(Endpoint endpoint, ClientCall<SubscribeRequest, SubscribeResponse> call) {
+    CallListener(
+        Endpoint endpoint,
+        ClientCall<SubscribeRequest, SubscribeResponse> call,
+        ResponseProgress progress) {
       this.endpoint = endpoint;
       this.call = call;
+      this.progress = progress;
     }
 
     @Override
     public void onMessage(SubscribeResponse response) {
-      if (call.equals(calls.get(endpoint))) {
+      if (equals(calls.get(endpoint))) {
         receiver.handleResponse(endpoint, response, getNowMillis());
         schedulePoll();
       }
@@ -281,7 +291,7 @@ final class SubscribeSession implements ResultReceiver.Transport, ResultReceiver
 
     @Override
     public void onClose(Status status, Metadata trailers) {
-      if (calls.remove(endpoint, call)) {
+      if (calls.remove(endpoint, this)) {
         receiver.handleClose(endpoint, status, CallStatuses.isRetryable(status));
         pollReceiver();
       }

@@ -113,7 +113,9 @@ final class PairReader {
 
   void closeSilentCalls(long nowMillis) {
     for (SinkCall call : calls) {
-      if (call.checkTimeout(nowMillis)) {
+      if (call.isProgressCheckDue(nowMillis) && transport.pollProgress(call.endpoint)) {
+        call.recordProgress(nowMillis);
+      } else if (call.checkTimeout(nowMillis)) {
         transport.cancelCall(call.endpoint);
         transport.replaceConnection(call.endpoint);
         handleClose(call, NO_HEARTBEAT, true);

@@ -37,6 +37,11 @@ public final class ResultReceiver {
     void requestResponse(Endpoint endpoint);
 
     void replaceConnection(Endpoint endpoint);
+
+    /** Returns whether a response has partly arrived, and has grown since the previous poll. */
+    default boolean pollProgress(Endpoint endpoint) {
+      return false;
+    }
   }
 
   /** The subscriber. */

@@ -18,6 +18,9 @@ final class SinkCall {
 
   private static final long MAX_LAG_MILLIS = 250;
 
+  /** A response that arrives within this time costs no check of its progress. */
+  private static final long PROGRESS_CHECK_DELAY_MILLIS = 100;
+
   final Endpoint endpoint;
   boolean isOpen;
   boolean isNoticesOnly;
@@ -47,10 +50,16 @@ final class SinkCall {
   @Nullable Status rejection;
 
   private boolean isAwaitingResponse;
+
+  /** When the awaited response was requested, or a part of it last arrived. */
   private long requestedMillis;
+
   private long openMillis;
 
-  /** Doubles at each expiry, because one response may take longer on a slow link. */
+  /**
+   * Doubles at each expiry, because gRPC reports only whole HTTP/2 frames, and in Python only whole
+   * responses.
+   */
   private long timeoutMillis = CONNECTION_TIMEOUT_MILLIS;
 
   private long reopenMillis = Long.MIN_VALUE;
@@ -124,6 +133,15 @@ final class SinkCall {
     isAwaitingResponse = true;
     requestedMillis = nowMillis;
     return true;
+  }
+
+  boolean isProgressCheckDue(long nowMillis) {
+    return isSilentFor(PROGRESS_CHECK_DELAY_MILLIS, nowMillis);
+  }
+
+  /** Records that a part of the awaited response has arrived. */
+  void recordProgress(long nowMillis) {
+    requestedMillis = nowMillis;
   }
 
   /** Returns whether the call has timed out, and then doubles the timeout of the next one. */
