@@ -8,7 +8,7 @@ from unittest.mock import Mock
 import pytest
 
 from ecstream._produce_session import ProduceSession
-from ecstream._request_sender import PendingRequest
+from ecstream._request_sender import PendingRequest, RequestSender
 from ecstream.v1.ecstream_pb2 import OpenProducerResponse, ProduceResponse
 
 INPUT_EVENTS_PER_SECOND = 10_000
@@ -243,3 +243,33 @@ def test_producers_of_a_stalled_source_spread_over_the_others(
         moves.add((stalled_index, [source.event_count for source in simulation.sources].index(2)))
 
     assert moves == set(itertools.permutations(range(4), 2))
+
+
+def test_a_throttled_producer_without_budget_does_not_return_to_a_source_that_has_stalled() -> None:
+    request_count = 100
+    sender = RequestSender([0, 1], 50, 0, Mock(), Mock())
+    heartbeat = ProduceResponse(
+        is_healthy=True, is_throttled=True, received_request_count=request_count
+    )
+    active_indexes = {}
+    sender.poll(0)
+    sender.handle_response(1, ProduceResponse(is_healthy=True), 0)
+    for sequence in range(request_count):
+        sender.add_request(PendingRequest(sequence, sequence + 1, 1, b"", list))
+
+    for millis in range(0, 6000, 10):
+        now = millis * 1_000_000
+        # Source 0 is silent for 50 ms. The hedge of all requests then spends the budget.
+        if not 100 < millis < 170 and millis < 200:
+            sender.handle_response(0, heartbeat, now)
+        if millis == 200:
+            for sequence in range(request_count):
+                answer = ProduceResponse(status="STATUS_COMMITTED", first_sequence=sequence)
+                sender.handle_response(0, answer, now)
+        if sender.calls.by_index[1].attempts:
+            sender.handle_response(1, heartbeat, now)
+        sender.poll(now)
+        active_indexes[millis] = sender.active_call.index
+
+    assert {active_indexes[millis] for millis in range(200, 5000, 10)} == {1}
+    assert 0 in {active_indexes[millis] for millis in range(5000, 6000, 10)}

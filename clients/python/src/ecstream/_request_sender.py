@@ -89,7 +89,10 @@ class RequestSender:
 
     def handle_response(self, index: int, response: ProduceResponse, now: int) -> None:
         call = self.calls.by_index[index]
-        self._policy.record_stall(index, call.get_stall_nanos(now), now)
+        if response.status == ProduceResponse.STATUS_RECEIVING:
+            call.transfer_nanos = now
+            return
+        self._record_stall(call, now)
         if response.status == ProduceResponse.STATUS_HEARTBEAT:
             if call.is_reconnecting():
                 self._policy.record_failure(index, now)
@@ -132,7 +135,7 @@ class RequestSender:
     def poll(self, now: int) -> None:
         self.calls.mark_needed_calls(self.active_call, bool(self.requests), now)
         for call in self.calls.by_rank:
-            self._policy.record_stall(call.index, call.get_stall_nanos(now), now)
+            self._record_stall(call, now)
             if call.try_open(now):
                 self._transport.open_call(call.index)
             elif call.try_release(now):
@@ -144,6 +147,11 @@ class RequestSender:
         if self.requests and now >= self._resume_nanos:
             self._select_source(now)
             self._send_requests(now)
+
+    def _record_stall(self, call: SourceCall, now: int) -> None:
+        if stall_nanos := call.get_stall_nanos(now):
+            call.last_stall_nanos = now
+            self._policy.record_stall(call.index, stall_nanos, now)
 
     def _handle_refusal(self, call: SourceCall, message: str, is_first: bool, now: int) -> None:
         if is_first and call is self.active_call:
@@ -178,7 +186,10 @@ class RequestSender:
             self._activate_source(alternative_index, True, now)
         elif (
             not assigned.attempts
-            and (policy.has_budget() or active.is_overloaded(now))
+            and (
+                policy.has_budget()
+                or (active.is_overloaded(now) and not assigned.has_stalled_after(active, now))
+            )
             and assigned.index in candidates
         ):
             index = policy.select_peer([assigned.index, active.index], now)

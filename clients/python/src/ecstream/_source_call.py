@@ -11,6 +11,7 @@ _SUBSTITUTION_DELAY_NANOS = 200_000_000
 _RELEASE_DELAY_NANOS = 1_000_000_000
 _CONNECTION_TIMEOUT_NANOS = 2_000_000_000
 _OVERLOAD_TIMEOUT_NANOS = 100_000_000
+_RECENT_STALL_NANOS = 5_000_000_000
 _MAX_ANSWER_TIMEOUT_NANOS = 32 * _CONNECTION_TIMEOUT_NANOS
 
 
@@ -27,6 +28,9 @@ class SourceCall:
         self.needed_nanos = -_RELEASE_DELAY_NANOS
         self.wait_start_nanos = self.throttled_nanos = self._progress_nanos = 0
         self._unhealthy_nanos = 0
+        # When the source last reported that further bytes of a message have arrived.
+        self.transfer_nanos = 0
+        self.last_stall_nanos = -_RECENT_STALL_NANOS
         self._activity_nanos = -_REOPEN_DELAY_NANOS
         self._answer_timeout_nanos = _CONNECTION_TIMEOUT_NANOS
         self._close_reason = ""
@@ -56,7 +60,7 @@ class SourceCall:
 
     def check_timeout(self, now: int) -> bool:
         timeout_nanos = self._answer_timeout_nanos
-        if self.attempts and now - self._progress_nanos >= timeout_nanos:
+        if self.attempts and now - max(self._progress_nanos, self.transfer_nanos) >= timeout_nanos:
             self._answer_timeout_nanos = min(_MAX_ANSWER_TIMEOUT_NANOS, 2 * timeout_nanos)
             return True
         is_silent = now - self._activity_nanos >= _CONNECTION_TIMEOUT_NANOS
@@ -98,6 +102,10 @@ class SourceCall:
     def is_overloaded(self, now: int) -> bool:
         """Returns whether the oldest attempt is late, even if this source throttles."""
         return now - next(iter(self.attempts.values())).sent_nanos > _OVERLOAD_TIMEOUT_NANOS
+
+    def has_stalled_after(self, other: "SourceCall", now: int) -> bool:
+        is_recent = now - self.last_stall_nanos < _RECENT_STALL_NANOS
+        return is_recent and self.last_stall_nanos > other.last_stall_nanos
 
     def get_age_nanos(self, now: int) -> int:
         return now - max(self.wait_start_nanos, next(iter(self.attempts.values())).sent_nanos)

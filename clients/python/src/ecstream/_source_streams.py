@@ -16,7 +16,7 @@ from ecstream.v1.ecstream_pb2 import ProduceResponse
 
 # Two full bundles. More would only be sent in vain to a slow source.
 _MAX_QUEUED_REQUESTS = 64
-_HEARTBEAT_HEADER = ("ecstream-heartbeats", "on-demand")
+_HEADERS = (("ecstream-heartbeats", "on-demand"), ("ecstream-progress", "report"))
 
 
 def _is_replaceable(response: ProduceResponse) -> bool:
@@ -45,9 +45,9 @@ class SourceStreams:
             "/ecstream.v1.Ingest/Produce", response_deserializer=ProduceResponse.FromString
         )
         messages = prefetch_messages(bundle_requests(self._queues[index]))
-        # Its queue is unbounded, but holds at most one response per request in flight.
+        # Its queue is unbounded, but holds at most one response per request or KiB in flight.
         self._readers[index] = ResponseReader(
-            produce(messages, metadata=(*self._nodes.call_metadata, _HEARTBEAT_HEADER)),
+            produce(messages, metadata=(*self._nodes.call_metadata, *_HEADERS)),
             _is_replaceable,
             capacity=math.inf,
         )

@@ -36,7 +36,7 @@ final class NodeConnections {
   private final IntFunction<EventLoop> selectSocketLoop;
   private final Map<Integer, ManagedChannel> channels = new ConcurrentHashMap<>();
   private final Map<Integer, ChannelCredentials> channelCredentials = new ConcurrentHashMap<>();
-  private volatile SendMonitor sendMonitor = new SendMonitor();
+  private volatile SendMonitor sendMonitor;
 
   /**
    * Only with {@code hasClusterId} are the last addresses of a host name dialed while DNS fails,
@@ -53,6 +53,7 @@ final class NodeConnections {
     this.credentials = credentials;
     this.hasClusterId = hasClusterId;
     this.eventLoop = eventLoop;
+    sendMonitor = new SendMonitor(eventLoop);
   }
 
   String getAddress() {
@@ -114,7 +115,7 @@ final class NodeConnections {
   }
 
   private Channel createMonitoredSocket() {
-    SendMonitor monitor = new SendMonitor();
+    SendMonitor monitor = new SendMonitor(eventLoop);
     sendMonitor = monitor;
     return monitor.createChannel();
   }

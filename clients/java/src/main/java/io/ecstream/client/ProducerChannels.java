@@ -36,8 +36,13 @@ final class ProducerChannels {
     /** Set once later calls use another connection. */
     private @Nullable SendMonitor finalMonitor;
 
-    boolean isShared() {
-      return callCount > 1;
+    final SendQueue queue;
+
+    private Connection(NodeChannels channels, int sourceIndex) {
+      queue =
+          new SendQueue(
+              () -> finalMonitor == null ? channels.getSendMonitor(sourceIndex) : finalMonitor,
+              channels::execute);
     }
 
     boolean isReplaced() {
@@ -119,7 +124,7 @@ final class ProducerChannels {
   /** Counts a new call to {@code sourceIndex}, and returns its connection. */
   Connection recordCallStart(int sourceIndex) {
     Connection connection =
-        connectionsBySource.computeIfAbsent(sourceIndex, index -> new Connection());
+        connectionsBySource.computeIfAbsent(sourceIndex, index -> new Connection(channels, index));
     connection.callCount++;
     return connection;
   }
@@ -138,12 +143,6 @@ final class ProducerChannels {
       connection.finalMonitor = channels.getSendMonitor(sourceIndex);
       channels.replaceConnection(sourceIndex);
     }
-  }
-
-  SendMonitor getSendMonitor(int sourceIndex, Connection connection) {
-    return connection.finalMonitor == null
-        ? channels.getSendMonitor(sourceIndex)
-        : connection.finalMonitor;
   }
 
   private static ProducerChannels openChannels(ClientConfig config) {

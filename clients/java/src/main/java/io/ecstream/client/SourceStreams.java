@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The gRPC calls of a producer, which bundle the requests of one poll. For the I/O thread. */
 final class SourceStreams implements RequestSender.Transport<PendingRequest> {
-  /** Bounds what is serialized ahead of the socket, and thus sent in vain to a slow source. */
-  private static final int MAX_BUFFERED_BYTES = 1 << 20;
-
   private static final int MAX_BUNDLED_REQUESTS = 31;
 
   /** Nothing of a bundle commits before all of it has arrived. */
@@ -35,7 +32,13 @@ final class SourceStreams implements RequestSender.Transport<PendingRequest> {
   }
 
   private record OpenCall(
-      ClientCall<ProduceRequest, ProduceResponse> call, ProducerChannels.Connection connection) {}
+      ClientCall<ProduceRequest, ProduceResponse> call,
+      ProducerChannels.Connection connection,
+      SendQueue.Call messages) {
+    boolean isWritable() {
+      return !messages.hasUnsentMessage() && call.isReady();
+    }
+  }
 
   private final ProducerChannels shared;
   private final Listener listener;
@@ -57,10 +60,13 @@ final class SourceStreams implements RequestSender.Transport<PendingRequest> {
             .createCall(
                 sourceIndex,
                 IngestGrpc.getProduceMethod(),
-                CallOptions.DEFAULT.withOnReadyThreshold(MAX_BUFFERED_BYTES));
-    OpenCall open = new OpenCall(call, shared.recordCallStart(sourceIndex));
+                CallOptions.DEFAULT.withOnReadyThreshold(SendQueue.MAX_FLUSH_BYTES));
+    ProducerChannels.Connection connection = shared.recordCallStart(sourceIndex);
+    OpenCall open =
+        new OpenCall(
+            call, connection, connection.queue.addCall(call::sendMessage, listener::onWritable));
     calls.put(sourceIndex, open);
-    call.start(new CallListener(sourceIndex, open), HeartbeatHeader.createOnDemandHeaders());
+    call.start(new CallListener(sourceIndex, open), HeartbeatHeader.createProgressHeaders());
     call.request(Integer.MAX_VALUE);
   }
 
@@ -89,15 +95,19 @@ final class SourceStreams implements RequestSender.Transport<PendingRequest> {
     return getConnection(sourceIndex).isReplaced();
   }
 
-  /** The buffer of a call that has its connection to itself is bounded by gRPC. */
   @Override
-  public boolean isCongested(int sourceIndex) {
-    return getConnection(sourceIndex).isShared() && getSendMonitor(sourceIndex).isCongested();
+  public boolean isCongested(int sourceIndex, long nowNanos) {
+    return getOpenCall(sourceIndex).messages().isCongested(nowNanos);
   }
 
   @Override
-  public boolean isLinkSlow(int sourceIndex) {
-    return getSendMonitor(sourceIndex).isLinkSlow(System.nanoTime());
+  public long getQueueDelayNanos(int sourceIndex, long nowNanos) {
+    return getConnection(sourceIndex).queue.getDelayNanos(nowNanos);
+  }
+
+  @Override
+  public long getTransferNanos(int sourceIndex) {
+    return getOpenCall(sourceIndex).messages().getTransferNanos();
   }
 
   @Override
@@ -114,7 +124,7 @@ final class SourceStreams implements RequestSender.Transport<PendingRequest> {
             : request.message();
     if (bundle != null) {
       bundle.addBundledRequests(message);
-    } else if (Objects.requireNonNull(calls.get(sourceIndex)).call().isReady()) {
+    } else if (getOpenCall(sourceIndex).isWritable()) {
       bundle = message.toBuilder();
       bundleSourceIndex = sourceIndex;
     } else {
@@ -130,10 +140,13 @@ final class SourceStreams implements RequestSender.Transport<PendingRequest> {
 
   void flushBundle() {
     if (bundle != null) {
-      Objects.requireNonNull(calls.get(bundleSourceIndex)).call().sendMessage(bundle.build());
-      getSendMonitor(bundleSourceIndex).recordMessage(bundleBytes);
+      ProduceRequest message = bundle.build();
+      long byteCount = bundleBytes;
       bundle = null;
       bundleBytes = 0;
+      getOpenCall(bundleSourceIndex)
+          .messages()
+          .addMessage(message, byteCount, shared.getChannels().getClockNanos());
     }
   }
 
@@ -142,17 +155,22 @@ final class SourceStreams implements RequestSender.Transport<PendingRequest> {
     calls.clear();
   }
 
-  private ProducerChannels.Connection getConnection(int sourceIndex) {
-    return Objects.requireNonNull(calls.get(sourceIndex)).connection();
+  private OpenCall getOpenCall(int sourceIndex) {
+    return Objects.requireNonNull(calls.get(sourceIndex));
   }
 
-  private SendMonitor getSendMonitor(int sourceIndex) {
-    return shared.getSendMonitor(sourceIndex, getConnection(sourceIndex));
+  private ProducerChannels.Connection getConnection(int sourceIndex) {
+    return getOpenCall(sourceIndex).connection();
   }
 
   /** Returns whether it was the last call of its connection. */
   private boolean cancelCall(OpenCall open, String reason) {
     open.call().cancel(reason, null);
+    return recordCallEnd(open);
+  }
+
+  private boolean recordCallEnd(OpenCall open) {
+    open.messages().recordEnd();
     return shared.recordCallEnd(open.connection());
   }
 
@@ -169,7 +187,10 @@ final class SourceStreams implements RequestSender.Transport<PendingRequest> {
     @Override
     public void onMessage(ProduceResponse response) {
       if (call.equals(calls.get(sourceIndex))) {
-        listener.onResponse(sourceIndex, response);
+        call.messages().recordResponse(response, shared.getChannels().getClockNanos());
+        if (response.getStatus() != ProduceResponse.Status.STATUS_RECEIVING) {
+          listener.onResponse(sourceIndex, response);
+        }
         response.getBundledResponsesList().forEach(this::onMessage);
       }
     }
@@ -182,7 +203,7 @@ final class SourceStreams implements RequestSender.Transport<PendingRequest> {
     @Override
     public void onClose(Status status, Metadata trailers) {
       if (calls.remove(sourceIndex, call)) {
-        shared.recordCallEnd(call.connection());
+        recordCallEnd(call);
         listener.onClosed(sourceIndex, status);
       }
     }

@@ -1,10 +1,12 @@
 package io.ecstream.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.ecstream.protocol.v1.ActiveNodes;
 import io.ecstream.protocol.v1.NodeAddress;
+import io.ecstream.protocol.v1.ProduceRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -162,6 +164,39 @@ class SharedConnectionsTest {
     ProducerTest.closeProducer(fenced);
 
     sendFromEachProducer();
+  }
+
+  @Test
+  void anExceptionInAProducersTickStopsOnlyThatProducer() throws Exception {
+    ProducerChannels shared = ProducerChannels.acquireChannels(config, 1);
+    try {
+      NodeChannels channels = shared.getChannels();
+      ProducerOwner owner =
+          new ProducerOwner(new UnaryCaller(channels, config.timeout(), 0), "bad");
+      ProduceSession session =
+          new ProduceSession(shared, owner, ProduceRequest.getDefaultInstance(), 1, 1 << 20, 0);
+      // Only ticks poll this session, and they open a call to a source that does not exist.
+      channels.executeAndWait(
+          () -> {
+            session.replaceSources(List.of(7));
+            shared.addSession(session);
+          });
+      openProducers(2, 1);
+
+      await()
+          .atMost(Duration.ofSeconds(25))
+          .untilAsserted(
+              () ->
+                  assertThatThrownBy(() -> session.getWindow().throwIfFailed())
+                      .isInstanceOf(UnknownOutcomeException.class)
+                      .hasMessageContaining("IndexOutOfBoundsException"));
+      // Only the ticks of the later producers can find that their source is silent.
+      first.isUnresponsive = true;
+      sendFromEachProducer();
+      first.isUnresponsive = false;
+    } finally {
+      shared.releaseChannels();
+    }
   }
 
   private FakeOrder getOrder(String producerId) {

@@ -70,6 +70,7 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     }
     hasWarned &= openCount.incrementAndGet() > getMaxCountAtOpening();
     connection.closeFuture().addListener(_ -> openCount.decrementAndGet());
+    connection.pipeline().addFirst(new ProgressReporter(System::nanoTime));
     context.fireChannelRead(connection);
   }
 

@@ -10,6 +10,7 @@ import io.grpc.ServerInterceptor;
 /** Makes a call's {@link HeartbeatHeader} available to its service method. */
 public final class HeartbeatModeInterceptor implements ServerInterceptor {
   static final Context.Key<Boolean> IS_ON_DEMAND = Context.keyWithDefault("on-demand", false);
+  static final Context.Key<Boolean> ACCEPTS_PROGRESS = Context.keyWithDefault("progress", false);
 
   @Override
   public <RequestT, ResponseT> ServerCall.Listener<RequestT> interceptCall(
@@ -18,7 +19,12 @@ public final class HeartbeatModeInterceptor implements ServerInterceptor {
       ServerCallHandler<RequestT, ResponseT> next) {
     // The service method runs within startCall, so the requests need no context.
     Context context =
-        Context.current().withValue(IS_ON_DEMAND, HeartbeatHeader.isOnDemand(headers));
+        Context.current()
+            .withValues(
+                IS_ON_DEMAND,
+                HeartbeatHeader.isOnDemand(headers),
+                ACCEPTS_PROGRESS,
+                HeartbeatHeader.acceptsProgress(headers));
     Context previous = context.attach();
     try {
       return next.startCall(call, headers);

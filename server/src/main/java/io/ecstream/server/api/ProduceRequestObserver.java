@@ -43,6 +43,7 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
               .formatted(MAX_BUNDLED_REQUESTS));
 
   private final Caller caller = Caller.getCurrent();
+  private final ProgressReporter progress = ProgressReporter.getCurrent();
   private final Environment environment;
   private final SourceRole source;
   private final RequestPreparer preparer;
@@ -82,6 +83,9 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
                 observer, RESPONSE_BUFFER_BYTES, () -> environment.execute(this::requestMore)),
             environment::execute);
     call = new ProduceCall(responses, HeartbeatModeInterceptor.IS_ON_DEMAND.get());
+    if (HeartbeatModeInterceptor.ACCEPTS_PROGRESS.get()) {
+      progress.addHandler(() -> environment.execute(this::reportProgress));
+    }
     observer.disableAutoRequest();
     observer.request(READ_AHEAD_REQUESTS);
     environment.execute(() -> source.registerCall(call));
@@ -89,6 +93,7 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
 
   @Override
   public void onNext(ProduceRequest request) {
+    progress.recordMessageEnd();
     if (isDiscarding) {
       return;
     }
@@ -200,6 +205,13 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
               .setMessage(exception.getMessage())
               .build();
       return () -> responses.send(response);
+    }
+  }
+
+  private void reportProgress() {
+    if (responses.isReady()) {
+      responses.send(
+          ProduceResponse.newBuilder().setStatus(ProduceResponse.Status.STATUS_RECEIVING).build());
     }
   }
 

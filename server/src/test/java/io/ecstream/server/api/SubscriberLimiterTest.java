@@ -9,6 +9,7 @@ import io.ecstream.protocol.v1.FilteredResults;
 import io.ecstream.protocol.v1.ResultsGrpc;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
+import io.ecstream.testing.ExpectedFailure;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
@@ -161,6 +162,22 @@ class SubscriberLimiterTest {
 
     assertThat(serverCalls.getLast().call().getMaxResponseBytes())
         .isGreaterThan(BUDGET_BYTES / 4 / (5 * stalledCount));
+  }
+
+  @Test
+  @ExpectedFailure("stalled calls shrink the responses of a call that reads, and thus its rate")
+  void stalledFilteredSubscribersLeaveFullResponsesForAnother() {
+    int fullResponseBytes = 1 << 20;
+    SubscriberBudget budget = new SubscriberBudget(128 << 20);
+
+    for (int count = 0; count < 120; count++) {
+      int maxBytes = budget.getMaxResponseBytes(SubscriberBudget.Kind.FILTERED);
+      budget.replaceCharge(
+          SubscriberBudget.Kind.FILTERED, 0, Math.min(maxBytes, fullResponseBytes));
+    }
+
+    assertThat(budget.getMaxResponseBytes(SubscriberBudget.Kind.FILTERED))
+        .isGreaterThanOrEqualTo(fullResponseBytes);
   }
 
   @Test

@@ -82,13 +82,21 @@ public final class RequestSender<R extends RequestSender.Request> {
     }
 
     /** Returns whether the connection of this open call has a backlog of other calls' messages. */
-    default boolean isCongested(int sourceIndex) {
+    default boolean isCongested(int sourceIndex, long nowNanos) {
       return false;
     }
 
-    /** Returns whether the connection of this open call is still delivering an old backlog. */
-    default boolean isLinkSlow(int sourceIndex) {
-      return false;
+    /** Returns how long the messages on the connection of this open call wait for the link. */
+    default long getQueueDelayNanos(int sourceIndex, long nowNanos) {
+      return 0;
+    }
+
+    /**
+     * Returns when the source last received bytes that this open call has waited behind, or {@link
+     * Long#MIN_VALUE}.
+     */
+    default long getTransferNanos(int sourceIndex) {
+      return Long.MIN_VALUE;
     }
 
     /** Returns false, and sends nothing, if the call's buffer is full. */
@@ -206,7 +214,7 @@ public final class RequestSender<R extends RequestSender.Request> {
     return removed;
   }
 
-  /** Handles one response; the caller unbundles them. */
+  /** Handles one response other than STATUS_RECEIVING; the caller unbundles them. */
   public void handleResponse(int sourceIndex, ProduceResponse response, long nowNanos) {
     SourceCall call = calls.getCall(sourceIndex);
     recordStall(call, nowNanos);
@@ -333,10 +341,7 @@ public final class RequestSender<R extends RequestSender.Request> {
     if (candidates.isEmpty()) {
       candidates = calls.listUsable(call -> !call.equals(activeCall), nowNanos);
     }
-    if (transport.isLinkSlow(activeIndex)) {
-      // A second copy on another slow link would only delay the first.
-      candidates.removeIf(index -> transport.isLinkSlow(index) && transport.isCongested(index));
-    }
+    candidates.removeIf(index -> isQueueTooLong(index, ageNanos, nowNanos));
     if (candidates.isEmpty()) {
       return;
     }
@@ -363,6 +368,16 @@ public final class RequestSender<R extends RequestSender.Request> {
   }
 
   /**
+   * Returns whether a copy of a request of {@code ageNanos} would not be clearly sooner at {@code
+   * sourceIndex}. If the sources share a slow link, it would only delay the other requests.
+   */
+  private boolean isQueueTooLong(int sourceIndex, long ageNanos, long nowNanos) {
+    long delayNanos = transport.getQueueDelayNanos(sourceIndex, nowNanos);
+    return delayNanos > HedgePolicy.MARGIN_NANOS
+        && ageNanos < HedgePolicy.MARGIN_NANOS + 2 * delayNanos;
+  }
+
+  /**
    * The policy's timeouts grow with the recent latencies, which this process's stalls raise too.
    */
   private boolean tryLeaveSilentSource(long nowNanos) {
@@ -386,13 +401,13 @@ public final class RequestSender<R extends RequestSender.Request> {
   }
 
   /**
-   * A call on a replaced connection must become idle, so that it can move. HTTP/2 interleaves the
-   * messages of a congested one, so large ones would all arrive late.
+   * A call on a replaced connection must become idle, so that it can move. The calls of a congested
+   * one take turns with one request each, since whole bundles would delay the last call.
    */
-  private boolean mustAwaitAnswers() {
+  private boolean mustAwaitAnswers(long nowNanos) {
     int index = activeCall.sourceIndex;
     return !activeCall.isIdle()
-        && (transport.isConnectionReplaced(index) || transport.isCongested(index));
+        && (transport.isConnectionReplaced(index) || transport.isCongested(index, nowNanos));
   }
 
   private void sendRequests(long nowNanos) {
@@ -400,7 +415,7 @@ public final class RequestSender<R extends RequestSender.Request> {
       R request = requests.get(Math.max(committedSequence, activeCall.getNextSequence()));
       if (request == null
           || !activeCall.canSend(request.getByteCount())
-          || mustAwaitAnswers()
+          || mustAwaitAnswers(nowNanos)
           || !transport.trySend(activeCall.sourceIndex, request)) {
         return;
       }

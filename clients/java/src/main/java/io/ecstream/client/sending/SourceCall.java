@@ -150,21 +150,24 @@ final class SourceCall {
   }
 
   /**
-   * Returns whether the call must be replaced, because it has no heartbeats or no answers, and a
-   * slow link does not explain that.
+   * Returns whether the call must be replaced, because it has no heartbeats or no answers. The
+   * timeouts count from the last bytes that the source has received ahead of those.
    */
   boolean checkTimeout(RequestSender.Transport<?> transport, long nowNanos) {
     boolean lacksAnswer = !isIdle() && nowNanos - progressNanos >= answerTimeoutNanos;
     boolean lacksHeartbeat =
         isOpen && isHeartbeatExpected() && nowNanos - activityNanos >= CONNECTION_TIMEOUT_NANOS;
-    if (!(lacksAnswer || lacksHeartbeat) || transport.isLinkSlow(sourceIndex)) {
+    if (!lacksAnswer && !lacksHeartbeat) {
       return false;
     }
+    long lastTransferNanos = transport.getTransferNanos(sourceIndex);
+    lacksAnswer &= lastTransferNanos <= nowNanos - answerTimeoutNanos;
+    lacksHeartbeat &= lastTransferNanos <= nowNanos - CONNECTION_TIMEOUT_NANOS;
     if (lacksAnswer) {
-      // Otherwise a message whose transfer takes longer than the timeout would never arrive.
+      // A source of 0.5.0 reports only whole messages, whose transfer can exceed the timeout.
       answerTimeoutNanos = Math.min(MAX_ANSWER_TIMEOUT_NANOS, 2 * answerTimeoutNanos);
     }
-    return true;
+    return lacksAnswer || lacksHeartbeat;
   }
 
   void recordClose(String reason, long nowNanos) {

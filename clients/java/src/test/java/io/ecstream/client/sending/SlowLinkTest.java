@@ -122,13 +122,18 @@ class SlowLinkTest
   }
 
   @Override
-  public boolean isCongested(int sourceIndex) {
+  public boolean isCongested(int sourceIndex, long nowNanos) {
     return isCongested;
   }
 
   @Override
-  public boolean isLinkSlow(int sourceIndex) {
-    return slowIndexes.contains(sourceIndex);
+  public long getQueueDelayNanos(int sourceIndex, long nowNanos) {
+    return isCongested && slowIndexes.contains(sourceIndex) ? nowNanos : 0;
+  }
+
+  @Override
+  public long getTransferNanos(int sourceIndex) {
+    return slowIndexes.contains(sourceIndex) ? nowNanos : Long.MIN_VALUE;
   }
 
   @Override
