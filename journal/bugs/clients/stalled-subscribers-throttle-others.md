@@ -8,3 +8,4 @@
 - **Rejected:** Resetting a stalled call. A gRPC server's `close` queues behind the unsent data, so it frees nothing.
 - **Tests:** `SubscriberLimiterTest.stalledFilteredSubscribersLeaveAShareForAnother` and `aFilteredCallReportsWhenALargeResponseIsSent`, and `ResponseGrowthTest.smallResponsesOfAFilteredBacklogFollowEachOtherWithoutAPollInterval`.
 - **Cost:** Stalled calls can hold up to 2.4 times the pool, which is a sixteenth of the heap, in direct memory. Each response of 8 KiB or more wakes the role once.
+- **Not fixed:** The rate stays at 40%, since the responses still shrink. A full response for every call would let stalled ones hold 1 MiB each. `stalledFilteredSubscribersLeaveFullResponsesForAnother` shows it as an expected failure.
