@@ -1,5 +1,7 @@
 package io.ecstream.server.storage;
 
+import io.ecstream.server.runtime.MemoryAccount;
+
 import com.google.protobuf.ByteString;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Network;
@@ -97,6 +99,11 @@ public final class RecordLogLoad implements Environment {
   @Override
   public RandomGenerator getRandom() {
     return new SplittableRandom();
+  }
+
+  @Override
+  public MemoryAccount getMemory() {
+    throw new UnsupportedOperationException("The log uses no budget");
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
 import io.ecstream.protocol.CoefficientArrays;
 import io.ecstream.protocol.v1.Coefficients;
+import java.util.Arrays;
 import java.util.List;
 
 /** Converts a model to and from its values in the public API. */
@@ -34,8 +35,15 @@ public final class ModelMessages {
     return learner.importModel(
         version,
         CoefficientArrays.toArray(coefficients),
-        Doubles.toArray(coefficients.getHashedWeightsList()),
-        Doubles.toArray(coefficients.getLatestValuesList()),
-        Doubles.toArray(state));
+        copyValues(coefficients.getHashedWeightsList()),
+        copyValues(coefficients.getLatestValuesList()),
+        copyValues(state));
+  }
+
+  /** {@link Doubles#toArray} would first box all values, which takes four times their bytes. */
+  private static double[] copyValues(List<Double> values) {
+    double[] copy = new double[values.size()];
+    Arrays.setAll(copy, values::get);
+    return copy;
   }
 }

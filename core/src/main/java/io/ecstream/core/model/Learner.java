@@ -82,6 +82,13 @@ public final class Learner {
     return (long) hashLayout.boundIndexCount(labelledCount) * TableChanges.ENTRY_BYTES;
   }
 
+  /** Returns the most scratch space that a thread keeps after it has trained the hashed weights. */
+  public long boundHashedGradientBytes() {
+    return hasHashedColumns()
+        ? SparseGradient.boundBytes(hashLayout.boundIndexCount(job.getBatchEventLimit()) + 1)
+        : 0;
+  }
+
   /** Returns version 0. */
   public Model createInitialModel() {
     int featureCount = job.getFeatureCount();

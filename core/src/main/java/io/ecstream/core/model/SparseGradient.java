@@ -13,7 +13,7 @@ final class SparseGradient {
   private static final ThreadLocal<SparseGradient> INSTANCES =
       ThreadLocal.withInitial(SparseGradient::new);
 
-  /** An open-addressing map from a table index to its position plus 1. At most half is used. */
+  /** An open-addressing map from a table index to its position plus 1. About half is unused. */
   private int[] slots = {};
 
   private int slotBits;
@@ -32,12 +32,24 @@ final class SparseGradient {
     return INSTANCES.get();
   }
 
+  /** Returns the bytes of the arrays after a {@link #reset} with {@code maxCount}. */
+  static long boundBytes(int maxCount) {
+    long slotCount = 1L << countSlotBits(maxCount);
+    return slotCount * Integer.BYTES
+        + (slotCount / 2 + 1) * (2 * Integer.BYTES + Double.BYTES + Long.BYTES);
+  }
+
+  /** The largest count is a power of two plus 1, which must not double the arrays. */
+  private static int countSlotBits(int maxCount) {
+    return Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(1, maxCount - 2)) + 1;
+  }
+
   /** Removes all indexes, and prepares for up to {@code maxCount} different ones. */
   void reset(int maxCount) {
-    slotBits = Integer.SIZE - Integer.numberOfLeadingZeros(maxCount) + 1;
+    slotBits = countSlotBits(maxCount);
     if (slots.length < 1 << slotBits) {
       slots = new int[1 << slotBits];
-      indexes = new int[slots.length / 2];
+      indexes = new int[slots.length / 2 + 1];
       rowCounts = new int[indexes.length];
       sums = new double[indexes.length];
     }

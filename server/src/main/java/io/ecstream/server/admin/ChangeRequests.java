@@ -25,6 +25,8 @@ import io.ecstream.server.metadata.models.JobCodec;
 import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.runtime.ClusterVersion;
 import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.MemoryBudget;
+import io.ecstream.server.runtime.MemoryUse;
 import io.ecstream.server.runtime.Responder;
 import io.ecstream.server.scoring.ModelCodec;
 import io.ecstream.server.tables.SinkTables;
@@ -96,15 +98,20 @@ public final class ChangeRequests {
   }
 
   public void importModel(ImportModelRequest request, Responder<ImportModelResponse> responder) {
+    // The charge of the call ends at its cancellation, but the request can wait on for a quorum.
+    MemoryBudget budget = environment.getMemory().getBudget(MemoryUse.MODEL_TRANSFERS);
+    long requestBytes = request.getSerializedSize() * 3L / 2;
+    budget.addBytes(requestBytes);
     startCall(
         request.getImportToken(),
         request.hasMinBatch() ? request.getMinBatch() : null,
-        responder.convertResponse(
-            change ->
-                ImportModelResponse.newBuilder()
-                    .setBatch(change.getBatch())
-                    .setFirstOffset(change.getFirstOffset())
-                    .build()),
+        new ChargedResponder<>(responder, budget, requestBytes)
+            .convertResponse(
+                change ->
+                    ImportModelResponse.newBuilder()
+                        .setBatch(change.getBatch())
+                        .setFirstOffset(change.getFirstOffset())
+                        .build()),
         call -> submitImport(call, request));
   }
 

@@ -9,6 +9,8 @@ import io.ecstream.server.metadata.JobCatalog;
 import io.ecstream.server.metadata.command.Outcome;
 import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.MemoryBudget;
+import io.ecstream.server.runtime.MemoryUse;
 import io.ecstream.server.runtime.Responder;
 import io.ecstream.server.scoring.ModelCodec;
 import io.ecstream.server.tables.SinkTables;
@@ -33,6 +35,7 @@ final class ModelExports {
   private final Environment environment;
   private final MetadataReplica replica;
   private final SinkTables tables;
+  private final MemoryBudget budget;
 
   /** The exports with hashed weights. Only the first is read, since it can take hundreds of MB. */
   private final Deque<Export> queuedExports = new ArrayDeque<>();
@@ -41,6 +44,7 @@ final class ModelExports {
     this.environment = environment;
     this.replica = replica;
     this.tables = tables;
+    budget = environment.getMemory().getBudget(MemoryUse.MODEL_TRANSFERS);
   }
 
   void exportModel(
@@ -85,8 +89,24 @@ final class ModelExports {
   }
 
   private void startNextExport() {
-    while (!queuedExports.isEmpty() && queuedExports.getFirst().responder().isCancelled()) {
-      queuedExports.removeFirst().responder().fail(Status.CANCELLED);
+    while (!queuedExports.isEmpty()) {
+      Export first = queuedExports.removeFirst();
+      long byteCount =
+          ModelTransfers.estimateExportBytes(
+              1L << first.job().hashing().bits(), first.request().getIncludesOptimizerState());
+      if (first.responder().isCancelled()) {
+        first.responder().fail(Status.CANCELLED);
+      } else if (budget.tryAddBytes(byteCount)) {
+        queuedExports.addFirst(
+            new Export(
+                first.request(),
+                first.saved(),
+                first.job(),
+                new ChargedResponder<>(first.responder(), budget, byteCount)));
+        break;
+      } else {
+        first.responder().fail(ModelTransfers.NO_MEMORY);
+      }
     }
     Export export = queuedExports.peekFirst();
     if (export != null) {

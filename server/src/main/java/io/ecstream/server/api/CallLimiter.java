@@ -68,6 +68,7 @@ public final class CallLimiter implements ServerInterceptor {
           new Metadata());
       return new ServerCall.Listener<>() {};
     }
+    connections.addCalls(1);
     return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
       private boolean isRefused;
 
@@ -95,14 +96,19 @@ public final class CallLimiter implements ServerInterceptor {
       // gRPC calls exactly one of these two, once it has released the buffers of the call.
       @Override
       public void onCancel() {
-        permits.release(permitCount);
         super.onCancel();
+        connections.releaseAfterRoleTasks(this::releaseCall);
       }
 
       @Override
       public void onComplete() {
-        permits.release(permitCount);
+        releaseCall();
         super.onComplete();
+      }
+
+      private void releaseCall() {
+        permits.release(permitCount);
+        connections.addCalls(-1);
       }
     };
   }

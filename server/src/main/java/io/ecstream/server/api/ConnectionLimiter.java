@@ -2,6 +2,9 @@ package io.ecstream.server.api;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.ecstream.protocol.ClientLimits;
+import io.ecstream.server.runtime.MemoryAccount;
+import io.ecstream.server.runtime.MemoryBudget;
+import io.ecstream.server.runtime.MemoryUse;
 import io.ecstream.server.transport.EventLoops;
 import io.grpc.Status;
 import io.netty.channel.Channel;
@@ -10,13 +13,15 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ReflectiveChannelFactory;
 import io.netty.channel.ServerChannel;
 import java.lang.management.ManagementFactory;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Bounds the connections of clients, so that they cannot take the file descriptors that the node
- * needs for its logs and peers.
+ * Bounds the connections of clients, so that they cannot take the file descriptors and the heap
+ * that the node needs for its logs and peers.
  *
  * <p>A connection beyond the bound is closed before any message. So new producers and subscribers
  * are refused at two thirds of it, with the reason, and the rest is left for failovers.
@@ -30,19 +35,37 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   /** For the node's own files and peers, but at most half of its limit. */
   private static final int RESERVED_DESCRIPTOR_COUNT = 4096;
 
+  /** Measured: a connection with one call takes 14.4 KB. */
+  private static final int CONNECTION_BYTES = 12 << 10;
+
+  private static final int CALL_BYTES = 3 << 10;
+
+  private final Executor roleExecutor;
+  private final MemoryBudget budget;
+  private final LongSupplier allowanceBytes;
   private final long descriptorLimit;
   private final int maxCount;
   private final AtomicInteger openCount = new AtomicInteger();
   private boolean hasWarned;
 
-  /** Uses the file descriptor limit of this process. */
-  public ConnectionLimiter() {
+  /**
+   * Uses the file descriptor limit of this process, and leaves {@code reservedIndexBytes} of its
+   * heap for the result index.
+   */
+  public ConnectionLimiter(MemoryAccount memory, long reservedIndexBytes, Executor roleExecutor) {
     this(
+        memory,
+        reservedIndexBytes,
+        roleExecutor,
         ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
             .getMaxFileDescriptorCount());
   }
 
-  ConnectionLimiter(long descriptorLimit) {
+  ConnectionLimiter(
+      MemoryAccount memory, long reservedIndexBytes, Executor roleExecutor, long descriptorLimit) {
+    this.roleExecutor = roleExecutor;
+    budget = memory.getBudget(MemoryUse.CLIENTS);
+    allowanceBytes = () -> memory.computeClientAllowance(reservedIndexBytes);
     this.descriptorLimit = descriptorLimit;
     long reservedCount = Math.min(RESERVED_DESCRIPTOR_COUNT, descriptorLimit / 2);
     maxCount = (int) Math.min(MAX_CONNECTION_COUNT, descriptorLimit - reservedCount);
@@ -59,26 +82,58 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object accepted) {
     Channel connection = (Channel) accepted;
-    if (openCount.get() >= maxCount) {
+    boolean isHeapFull = budget.getUsedBytes() >= allowanceBytes.getAsLong();
+    if (isHeapFull || openCount.get() >= maxCount) {
       if (!hasWarned) {
-        LOGGER.warn("Closing new connections of clients: {}", describeLimit(maxCount));
+        LOGGER.warn(
+            "Closing new connections of clients: {}",
+            isHeapFull ? describeHeapLimit() : describeLimit(maxCount));
       }
       hasWarned = true;
       // The channel has no event loop yet, which close() would need.
       connection.unsafe().closeForcibly();
       return;
     }
-    hasWarned &= openCount.incrementAndGet() > getMaxCountAtOpening();
-    connection.closeFuture().addListener(_ -> openCount.decrementAndGet());
+    openCount.incrementAndGet();
+    budget.addBytes(CONNECTION_BYTES);
+    hasWarned &= !checkNewClient().isOk();
+    connection
+        .closeFuture()
+        .addListener(
+            _ -> {
+              openCount.decrementAndGet();
+              releaseAfterRoleTasks(() -> budget.addBytes(-CONNECTION_BYTES));
+            });
     connection.pipeline().addFirst(new ProgressReporter(System::nanoTime));
     context.fireChannelRead(connection);
   }
 
   /** Returns the status for the first call of a producer or subscriber. Thread-safe. */
   Status checkNewClient() {
+    if (budget.getUsedBytes() > allowanceBytes.getAsLong() * 2 / 3) {
+      return ClientLimits.createRefusal(describeHeapLimit());
+    }
     return openCount.get() > getMaxCountAtOpening()
         ? ClientLimits.createRefusal(describeLimit(getMaxCountAtOpening()))
         : Status.OK;
+  }
+
+  /**
+   * A task that waits for the role thread keeps its call and connection reachable after they have
+   * ended. While the role starts or stalls, clients would otherwise add them without limit.
+   */
+  void releaseAfterRoleTasks(Runnable release) {
+    roleExecutor.execute(release);
+  }
+
+  /** Charges {@code callCount} calls, or releases them if it is negative. Thread-safe. */
+  void addCalls(int callCount) {
+    budget.addBytes((long) callCount * CALL_BYTES);
+  }
+
+  private String describeHeapLimit() {
+    return "this node's heap has no room for more than its %d connections of clients and their calls; raise its -Xmx, or let clients share connections"
+        .formatted(openCount.get());
   }
 
   private int getMaxCountAtOpening() {

@@ -8,26 +8,23 @@ import io.ecstream.protocol.v1.OpenProducerResponse;
 import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.MemoryBudget;
+import io.ecstream.server.runtime.MemoryUse;
 import io.ecstream.server.security.Caller;
 import io.ecstream.server.source.SourceRole;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
-import java.util.concurrent.Semaphore;
 
 /** The gRPC service of a source. */
 public final class IngestService extends IngestGrpc.IngestImplBase {
   private final Environment environment;
   private final SourceRole source;
 
-  private final Semaphore byteBudget;
+  private final MemoryBudget byteBudget;
   private final ArrivalClock arrivals;
 
   public IngestService(Environment environment, SourceRole source) {
-    this(environment, source, new Semaphore(ApiLimits.BUDGET_BYTES));
-  }
-
-  IngestService(Environment environment, SourceRole source, Semaphore byteBudget) {
-    this.byteBudget = byteBudget;
+    byteBudget = environment.getMemory().getBudget(MemoryUse.WAITING_REQUESTS);
     this.environment = environment;
     this.source = source;
     arrivals = new ArrivalClock(environment.getNanoTime());

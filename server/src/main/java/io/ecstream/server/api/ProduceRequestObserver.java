@@ -6,6 +6,7 @@ import io.ecstream.protocol.EventPacker;
 import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.MemoryBudget;
 import io.ecstream.server.security.Caller;
 import io.ecstream.server.source.ProduceCall;
 import io.ecstream.server.source.RequestPreparer;
@@ -15,7 +16,6 @@ import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
@@ -47,7 +47,7 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
   private final Environment environment;
   private final SourceRole source;
   private final RequestPreparer preparer;
-  private final Semaphore byteBudget;
+  private final MemoryBudget byteBudget;
   private final ArrivalClock arrivals;
   private final WindowReservation window;
   private final ServerCallStreamObserver<ProduceResponse> observer;
@@ -67,7 +67,7 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
       Environment environment,
       SourceRole source,
       RequestPreparer preparer,
-      Semaphore byteBudget,
+      MemoryBudget byteBudget,
       ArrivalClock arrivals,
       ServerCallStreamObserver<ProduceResponse> observer) {
     this.environment = environment;
@@ -109,13 +109,13 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
       return;
     }
     int requestBytes = request.getSerializedSize() + (1 + bundled.size()) * REQUEST_OVERHEAD_BYTES;
-    if (!byteBudget.tryAcquire(requestBytes)) {
+    if (!byteBudget.tryAddBytes(requestBytes)) {
       endCall(OVERLOADED);
       return;
     }
     boolean beginsStall = requestedCount.decrementAndGet() == 0;
     if (beginsStall && !window.tryBeginStall(estimateWindowBytes(request))) {
-      byteBudget.release(requestBytes);
+      byteBudget.addBytes(-requestBytes);
       endCall(OVERLOADED);
       return;
     }
@@ -124,7 +124,7 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
         recordArrival(),
         () -> {
           handler.run();
-          byteBudget.release(requestBytes);
+          byteBudget.addBytes(-requestBytes);
           if (beginsStall) {
             window.endStall();
           }

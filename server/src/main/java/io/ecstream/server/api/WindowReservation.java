@@ -1,24 +1,24 @@
 package io.ecstream.server.api;
 
-import java.util.concurrent.Semaphore;
+import io.ecstream.server.runtime.MemoryBudget;
 
 /**
  * The budget that one call holds for the requests that gRPC buffers while the call is not read.
  * Overlapping stalls share it, because the call has only one flow-control window.
  */
 final class WindowReservation {
-  private final Semaphore byteBudget;
+  private final MemoryBudget byteBudget;
   private int heldBytes;
   private int stallCount;
 
-  WindowReservation(Semaphore byteBudget) {
+  WindowReservation(MemoryBudget byteBudget) {
     this.byteBudget = byteBudget;
   }
 
   /** Returns false, and changes nothing, if the budget cannot cover {@code windowBytes}. */
   synchronized boolean tryBeginStall(int windowBytes) {
     int missingBytes = Math.max(0, windowBytes - heldBytes);
-    if (!byteBudget.tryAcquire(missingBytes)) {
+    if (missingBytes > 0 && !byteBudget.tryAddBytes(missingBytes)) {
       return false;
     }
     heldBytes += missingBytes;
@@ -32,7 +32,7 @@ final class WindowReservation {
 
   synchronized void releaseUnlessStalled() {
     if (stallCount == 0 && heldBytes > 0) {
-      byteBudget.release(heldBytes);
+      byteBudget.addBytes(-heldBytes);
       heldBytes = 0;
     }
   }

@@ -7,6 +7,8 @@ import io.ecstream.server.metadata.BatchMemory;
 import io.ecstream.server.metadata.order.BatchOrder;
 import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.MemoryBudget;
+import io.ecstream.server.runtime.MemoryUse;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.RecordId;
 import io.ecstream.server.wire.RecordReference;
@@ -63,8 +65,8 @@ final class DispatchLoader {
   private final SinkSelector sinkSelector;
   private final Dispatcher dispatcher;
   private final BatchMemory memory;
+  private final MemoryBudget loadedBudget;
   private long nextDispatchId;
-  private long loadingBytes;
 
   DispatchLoader(
       Environment environment,
@@ -78,6 +80,7 @@ final class DispatchLoader {
     this.replica = replica;
     this.store = store;
     this.dispatcher = dispatcher;
+    loadedBudget = environment.getMemory().getBudget(MemoryUse.LOADED_PAYLOADS);
     pool = new ProcessorPool(environment.getNodeId(), config, environment.getNanoTime());
     memory = new BatchMemory(replica.getJobs(), config.dataPieceCount());
     nextDispatchId = 1 + (environment.getRandom().nextLong() >>> 2);
@@ -99,7 +102,7 @@ final class DispatchLoader {
   }
 
   boolean hasCapacity() {
-    return loadingBytes + dispatcher.getComputingBytes() <= environment.getMaxQueueBytes();
+    return loadedBudget.getFreeBytes() >= 0;
   }
 
   boolean hasProcessors(ProcessorPool.Choice choice) {
@@ -112,7 +115,7 @@ final class DispatchLoader {
       List<RecordReference> records =
           part.stream().map(OrderedBatch::getRecord).distinct().toList();
       long recordBytes = records.stream().mapToLong(RecordReference::getPayloadBytes).sum();
-      loadingBytes += recordBytes;
+      loadedBudget.addBytes(recordBytes);
       Map<RecordId, ByteString> payloads = new HashMap<>();
       int[] remainingCount = {records.size()};
       for (RecordReference record : records) {
@@ -121,7 +124,7 @@ final class DispatchLoader {
             loaded -> {
               loaded.ifPresent(payload -> payloads.put(record.getId(), payload));
               if (--remainingCount[0] == 0) {
-                loadingBytes -= recordBytes;
+                loadedBudget.addBytes(-recordBytes);
                 startDispatches(part, payloads, options);
               }
             });

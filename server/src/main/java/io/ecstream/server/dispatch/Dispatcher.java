@@ -11,6 +11,8 @@ import io.ecstream.server.metadata.JobCatalog;
 import io.ecstream.server.metadata.order.BatchOrder;
 import io.ecstream.server.payload.HashedRows;
 import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.MemoryBudget;
+import io.ecstream.server.runtime.MemoryUse;
 import io.ecstream.server.training.HandoffTrainer;
 import io.ecstream.server.training.TrainingRun;
 import io.ecstream.server.wire.Handoff;
@@ -59,7 +61,6 @@ final class Dispatcher {
   private final HandoffTrainer trainer;
   private final Supplier<BatchOrder> getOrder;
   private final List<WaitingDispatch> waitingDispatches = new ArrayList<>();
-  private long computingBytes;
 
   Dispatcher(
       Environment environment,
@@ -75,9 +76,6 @@ final class Dispatcher {
   }
 
   /** Returns the size of the payloads that workers have yet to process. */
-  long getComputingBytes() {
-    return computingBytes;
-  }
 
   /** Returns whether labelled rows have waited long for the model of the preceding run. */
   boolean isUpdateChainBehind(long nowNanos) {
@@ -177,6 +175,7 @@ final class Dispatcher {
                         ? checkpointBatch
                         : getScoredBatch.applyAsLong(waiting.dispatch.getSinkPair()))
                 || nowNanos - waiting.startNanos > PIECE_TIMEOUT_NANOS);
+    chargeWaitingDispatches();
     trainer.poll();
   }
 
@@ -192,10 +191,16 @@ final class Dispatcher {
     }
     waitingDispatches.add(added);
     waitingDispatches.sort(Comparator.comparingLong(waiting -> waiting.dispatch.getFirstBatch()));
-    long byteCount = waitingDispatches.stream().mapToLong(waiting -> waiting.byteCount).sum();
-    while (byteCount > environment.getMaxQueueBytes() && waitingDispatches.size() > 1) {
-      byteCount -= waitingDispatches.removeLast().byteCount;
+    MemoryBudget budget = chargeWaitingDispatches();
+    while (budget.getFreeBytes() < 0 && waitingDispatches.size() > 1) {
+      budget.addBytes(-waitingDispatches.removeLast().byteCount);
     }
+  }
+
+  private MemoryBudget chargeWaitingDispatches() {
+    MemoryBudget budget = environment.getMemory().getBudget(MemoryUse.WAITING_DISPATCHES);
+    budget.setBytes(waitingDispatches.stream().mapToLong(waiting -> waiting.byteCount).sum());
+    return budget;
   }
 
   private void advanceDispatchesAt(long firstBatch) {
@@ -235,11 +240,12 @@ final class Dispatcher {
   }
 
   private <T> void compute(long byteCount, Supplier<T> task, Consumer<T> completion) {
-    computingBytes += byteCount;
+    MemoryBudget budget = environment.getMemory().getBudget(MemoryUse.LOADED_PAYLOADS);
+    budget.addBytes(byteCount);
     environment.compute(
         task,
         result -> {
-          computingBytes -= byteCount;
+          budget.addBytes(-byteCount);
           completion.accept(result);
         });
   }

@@ -9,6 +9,7 @@ import io.ecstream.server.membership.MemberReporter;
 import io.ecstream.server.metadata.replica.HistoryEnvironment;
 import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.MemoryUse;
 import io.ecstream.server.runtime.NodeLiveness;
 import io.ecstream.server.runtime.NodeRemovedException;
 import io.ecstream.server.runtime.PeerMonitor;
@@ -172,6 +173,10 @@ public final class NodeServices {
     stages.poll(nowNanos);
     tableHolder.poll(nowNanos);
     replica.poll(nowNanos);
+    environment
+        .getMemory()
+        .getBudget(MemoryUse.METADATA)
+        .setBytes(replica.getState().estimateHeapBytes());
     holder.poll(nowNanos);
     if (copyReports.poll(nowNanos)) {
       copyCounter.updateCount(nowNanos);

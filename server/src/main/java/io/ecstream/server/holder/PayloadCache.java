@@ -1,6 +1,7 @@
 package io.ecstream.server.holder;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.server.runtime.MemoryBudget;
 import io.ecstream.server.wire.RecordId;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
@@ -28,11 +29,11 @@ final class PayloadCache {
 
   private final Tier due = new Tier();
   private final Tier spare = new Tier();
-  private final long maxBytes;
+  private final MemoryBudget budget;
 
-  /** New records may take half of {@code maxBytes}, and spare ones an eighth. */
-  PayloadCache(long maxBytes) {
-    this.maxBytes = maxBytes;
+  /** New records may take half of the limit of {@code budget}, and spare ones an eighth. */
+  PayloadCache(MemoryBudget budget) {
+    this.budget = budget;
   }
 
   @Nullable ByteString findPayload(RecordId id) {
@@ -40,23 +41,25 @@ final class PayloadCache {
   }
 
   boolean canAddNewRecord() {
-    return due.byteCount < maxBytes / 2;
+    return due.byteCount < budget.getLimitBytes() / 2;
   }
 
   boolean canReadAhead() {
-    return due.byteCount < maxBytes * 3 / 4;
+    return due.byteCount < budget.getLimitBytes() * 3 / 4;
   }
 
   void addPayload(RecordId id, ByteString payload, boolean isDue) {
     removePayload(id);
     (isDue ? due : spare).addPayload(id, payload);
-    while (spare.byteCount > maxBytes / 8 && spare.payloads.size() > 1) {
+    while (spare.byteCount > budget.getLimitBytes() / 8 && spare.payloads.size() > 1) {
       spare.removePayload(spare.payloads.firstEntry().getKey());
     }
+    budget.setBytes(due.byteCount + spare.byteCount);
   }
 
   void removePayload(RecordId id) {
     due.removePayload(id);
     spare.removePayload(id);
+    budget.setBytes(due.byteCount + spare.byteCount);
   }
 }

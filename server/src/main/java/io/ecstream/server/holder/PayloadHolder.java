@@ -65,7 +65,7 @@ public final class PayloadHolder {
     this.environment = environment;
     this.replica = replica;
     repair = new PayloadRepair(environment, log);
-    store = new PayloadStore(log, environment.getMaxQueueBytes(), this::handleStoreChange);
+    store = new PayloadStore(log, environment.getMemory(), this::handleStoreChange);
 
     store.getRecoveredSizes().forEach(this::addUnorderedRecord);
   }

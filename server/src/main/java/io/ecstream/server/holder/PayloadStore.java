@@ -5,6 +5,9 @@ import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.ecstream.server.dispatch.PayloadSource;
 import io.ecstream.server.runtime.Checksums;
+import io.ecstream.server.runtime.MemoryAccount;
+import io.ecstream.server.runtime.MemoryBudget;
+import io.ecstream.server.runtime.MemoryUse;
 import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.storage.RecordLog;
 import io.ecstream.server.storage.RecordLog.StoredRecord;
@@ -67,19 +70,18 @@ final class PayloadStore implements PayloadSource {
   }
 
   private final RecordLog log;
-  private final long maxQueueBytes;
+  private final MemoryBudget unsyncedBudget;
   private final Consumer<RecordId> changeListener;
   private final Map<RecordId, Entry> entries = new LinkedHashMap<>();
   private final PayloadCache cache;
   private final Scrubber scrubber;
-  private long unsyncedBytes;
 
   /** {@code changeListener} learns when an append completes, or a read changes a record's state. */
-  PayloadStore(RecordLog log, long maxQueueBytes, Consumer<RecordId> changeListener) {
+  PayloadStore(RecordLog log, MemoryAccount memory, Consumer<RecordId> changeListener) {
     this.log = log;
-    this.maxQueueBytes = maxQueueBytes;
+    unsyncedBudget = memory.getBudget(MemoryUse.UNSYNCED_PAYLOADS);
     this.changeListener = changeListener;
-    cache = new PayloadCache(maxQueueBytes);
+    cache = new PayloadCache(memory.getBudget(MemoryUse.PAYLOAD_CACHE));
     scrubber = new Scrubber(log, this::startScrubPass);
     for (StoredRecord stored : log.takeRecoveredRecords()) {
       RecordReference key = Protobufs.parseMessage(RecordReference.parser(), stored.getKey());
@@ -139,7 +141,7 @@ final class PayloadStore implements PayloadSource {
       completion.accept(true);
     } else if (existing != null && existing.isSyncing()) {
       existing.syncWaiters.add(completion);
-    } else if (unsyncedBytes > maxQueueBytes) {
+    } else if (unsyncedBudget.getFreeBytes() < 0) {
       completion.accept(false);
     } else {
       appendRecord(
@@ -268,14 +270,14 @@ final class PayloadStore implements PayloadSource {
     }
     entry.syncWaiters.add(completion);
     entries.put(id, entry);
-    unsyncedBytes += payloadBytes;
+    unsyncedBudget.addBytes(payloadBytes);
     RecordReference key =
         RecordReference.newBuilder().setId(id).setChecksum(record.getChecksum()).build();
     log.append(
         key.toByteString(),
         record.getPayload(),
         stored -> {
-          unsyncedBytes -= payloadBytes;
+          unsyncedBudget.addBytes(-payloadBytes);
           int syncedBytes = stored.map(StoredRecord::getValueBytes).orElse(payloadBytes);
           Preconditions.checkState(
               syncedBytes == payloadBytes,

@@ -115,6 +115,11 @@ public final class MetadataState {
     return new MetadataState(snapshot);
   }
 
+  /** Returns about the heap of the parts that can exceed 8 MiB. */
+  public long estimateHeapBytes() {
+    return order.estimateHeapBytes() + producers.getRegistry().getChargedBytes();
+  }
+
   public MetadataSnapshot toSnapshot() {
     MetadataSnapshot.Builder snapshot =
         MetadataSnapshot.newBuilder()

@@ -11,6 +11,10 @@ import io.ecstream.server.api.ConnectionLimiter;
 import io.ecstream.server.api.ConnectionTracker;
 import io.ecstream.server.api.HeartbeatModeInterceptor;
 import io.ecstream.server.api.SubscriberLimiter;
+import io.ecstream.server.api.TransferLimiter;
+import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.MemoryAccount;
+import io.ecstream.server.runtime.MemoryUse;
 import io.ecstream.server.security.AuthorizationInterceptor;
 import io.ecstream.server.security.CurrentServerContext;
 import io.ecstream.server.security.NodeCertificates;
@@ -37,6 +41,7 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +84,8 @@ final class ApiServer {
       String clusterId,
       @Nullable NodeCertificates certificates,
       MeterRegistry registry,
+      MemoryAccount memory,
+      Executor roleExecutor,
       List<BindableService> services) {
     HostPort hostPort = HostPort.parse(address);
     ConnectionTracker connectionTracker = new ConnectionTracker();
@@ -88,7 +95,12 @@ final class ApiServer {
     PartialMessageLimiter messageLimiter =
         new PartialMessageLimiter(Math.max(maxMessageBytes, ApiLimits.BUDGET_BYTES));
     SubscriberLimiter subscriberLimiter = new SubscriberLimiter(ApiLimits.BUDGET_BYTES);
-    ConnectionLimiter connectionLimiter = new ConnectionLimiter();
+    // Only a sink must index results. A source copies them while its account has room.
+    ConnectionLimiter connectionLimiter =
+        new ConnectionLimiter(
+            memory,
+            servesImports ? memory.getHeapBytes() / Environment.RESULT_INDEX_HEAP_DIVISOR : 0,
+            roleExecutor);
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(new InetSocketAddress(hostPort.host(), hostPort.port()))
             .channelFactory(() -> createListener(connectionLimiter, certificates))
@@ -101,6 +113,8 @@ final class ApiServer {
             .directExecutor()
             .addStreamTracerFactory(new ApiTrafficMetrics(registry))
             .addStreamTracerFactory(messageLimiter)
+            .addStreamTracerFactory(
+                new TransferLimiter(memory.getBudget(MemoryUse.MODEL_TRANSFERS), roleExecutor))
             .addTransportFilter(connectionTracker)
             .intercept(messageLimiter)
             .intercept(connectionTracker)

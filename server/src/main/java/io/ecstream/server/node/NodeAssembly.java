@@ -140,6 +140,8 @@ final class NodeAssembly {
         config.clusterId(),
         process.getCertificates(),
         environment.getMeterRegistry(),
+        environment.getMemory(),
+        environment::execute,
         services);
   }
 }

@@ -12,6 +12,7 @@ import io.ecstream.server.monitoring.MetricsEndpoint;
 import io.ecstream.server.monitoring.MonitoringServer;
 import io.ecstream.server.monitoring.ProcessMetrics;
 import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.MemoryAccount;
 import io.ecstream.server.runtime.NodeExecutors;
 import io.ecstream.server.runtime.ProcessEnvironment;
 import io.ecstream.server.runtime.Role;
@@ -67,9 +68,11 @@ final class NodeProcess {
     } else {
       executors = NodeExecutors.createSingleThreaded(roleLoop, failureHandler);
     }
+    MemoryAccount memory = MemoryAccount.createForProcess();
     network =
-        new NettyNetwork(config, node.id(), certificates, transportThreads, roleLoop, registry);
-    environment = new ProcessEnvironment(node.id(), executors, network, registry);
+        new NettyNetwork(
+            config, node.id(), certificates, transportThreads, roleLoop, registry, memory);
+    environment = new ProcessEnvironment(node.id(), executors, network, registry, memory);
   }
 
   private static int getBulkLoopCount() {

@@ -10,6 +10,7 @@ import io.ecstream.core.numeric.VectorWarmUp;
 import io.ecstream.packing.FloatMatrix;
 import io.ecstream.server.payload.Rows;
 import io.ecstream.server.processor.ProcessorRole;
+import io.ecstream.server.runtime.MemoryAccount;
 import io.ecstream.server.runtime.Network;
 import io.ecstream.server.runtime.NodeExecutors;
 import io.ecstream.server.runtime.ProcessEnvironment;
@@ -38,7 +39,12 @@ final class ProcessorWarmUp implements Network {
   private ProcessorWarmUp(NodeExecutors executors) {
     role =
         new ProcessorRole(
-            new ProcessEnvironment(NODE_ID, executors, this, new SimpleMeterRegistry()));
+            new ProcessEnvironment(
+                NODE_ID,
+                executors,
+                this,
+                new SimpleMeterRegistry(),
+                MemoryAccount.createForProcess()));
     connection = new InMemoryConnection(message -> role.handleMessage(NODE_ID, message));
   }
 

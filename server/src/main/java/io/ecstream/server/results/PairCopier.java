@@ -77,6 +77,7 @@ final class PairCopier {
             () -> sinkPair,
             recoveredRecords,
             Math.min(MAX_UNSYNCED_BYTES, environment.getMaxQueueBytes()),
+            environment.getMemory(),
             /* writeDelayNanos= */ 0);
     fetchHandler = new ResultFetchHandler(environment.getNetwork(), replica, store);
     policy =
@@ -128,7 +129,10 @@ final class PairCopier {
           nowNanos);
       reportProgress(state, checkpointOffset);
     }
-    if (sinkId != null && nowNanos - nextFetchNanos >= 0 && store.hasCapacity()) {
+    if (sinkId != null
+        && nowNanos - nextFetchNanos >= 0
+        && store.hasCapacity()
+        && !environment.getMemory().isFull()) {
       long endOffset = SinkPairTable.limitOffset(pair, state.getSyncedOffset(sinkId, sinkPair));
       fetchNextGap(sinkId, checkpointOffset, endOffset, nowNanos);
     }

@@ -1,6 +1,7 @@
 package io.ecstream.server.results;
 
 import io.ecstream.protocol.EventValidator;
+import io.ecstream.server.runtime.MemoryBudget;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -21,11 +22,10 @@ final class ReadBudget {
   private record Read(long byteCount, Runnable start) {}
 
   private final Queue<Read> waitingReads = new ArrayDeque<>();
-  private final long maxBytes;
-  private long usedBytes;
+  private final MemoryBudget budget;
 
-  ReadBudget(long maxBytes) {
-    this.maxBytes = maxBytes;
+  ReadBudget(MemoryBudget budget) {
+    this.budget = budget;
   }
 
   /** Returns an upper bound on the heap that {@code entry} takes once it is unpacked. */
@@ -48,15 +48,16 @@ final class ReadBudget {
   }
 
   void releaseBytes(long byteCount) {
-    usedBytes -= byteCount;
+    budget.addBytes(-byteCount);
   }
 
   /** A read that exceeds the whole budget runs alone. */
   void startReads() {
     while (!waitingReads.isEmpty()
-        && (usedBytes == 0 || usedBytes + waitingReads.element().byteCount() <= maxBytes)) {
+        && (budget.getUsedBytes() == 0
+            || waitingReads.element().byteCount() <= budget.getFreeBytes())) {
       Read read = waitingReads.remove();
-      usedBytes += read.byteCount();
+      budget.addBytes(read.byteCount());
       read.start().run();
     }
   }

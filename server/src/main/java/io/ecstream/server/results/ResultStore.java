@@ -6,6 +6,9 @@ import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.OffsetRange;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.server.metadata.order.SkipHistory;
+import io.ecstream.server.runtime.MemoryAccount;
+import io.ecstream.server.runtime.MemoryBudget;
+import io.ecstream.server.runtime.MemoryUse;
 import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.storage.RecordLog;
 import io.ecstream.server.storage.RecordLog.StoredRecord;
@@ -48,6 +51,7 @@ public final class ResultStore {
   private final ResultWriter writer;
   private final UnreadableResults unreadableResults;
   private final Scrubber scrubber;
+  private final MemoryBudget indexBudget;
   private final TreeMap<Long, ResultEntry> entries = new TreeMap<>();
 
   private ObjLongConsumer<ResultBatch> resultListener = (_, _) -> {};
@@ -59,13 +63,18 @@ public final class ResultStore {
   private long completeOffset;
   private long syncedOffset;
 
+  /** The entries that are charged to {@link #indexBudget}, which the stores of all pairs share. */
+  private int chargedCount;
+
   /** {@code getSinkPair} returns the pair of {@code recoveredRecords} and of all later results. */
   public ResultStore(
       RecordLog log,
       IntSupplier getSinkPair,
       List<StoredRecord> recoveredRecords,
       long maxUnsyncedBytes,
+      MemoryAccount memory,
       long writeDelayNanos) {
+    indexBudget = memory.getBudget(MemoryUse.RESULT_INDEX);
     reader =
         new ResultReader(log, this::handleValue, maxUnsyncedBytes / UNSYNCED_PER_PREFETCHED_BYTES);
     unreadableResults = new UnreadableResults(log, this::tryAddRecord);
@@ -75,6 +84,7 @@ public final class ResultStore {
             log,
             getSinkPair,
             maxUnsyncedBytes,
+            memory.getBudget(MemoryUse.UNSYNCED_RESULTS),
             writeDelayNanos,
             entry -> unreadableResults.releaseRecord(entry.endOffset));
     for (StoredRecord stored : recoveredRecords) {
@@ -314,6 +324,8 @@ public final class ResultStore {
       writer.releaseEntry(entries.pollFirstEntry().getValue());
     }
     unreadableResults.poll(retainedOffset, nowNanos);
+    indexBudget.addBytes((long) (entries.size() - chargedCount) * INDEX_BYTES_PER_BATCH);
+    chargedCount = entries.size();
     reader.poll(nowNanos);
     writer.writeDueEntries(nowNanos);
     scrubber.poll(nowNanos);

@@ -2,6 +2,7 @@ package io.ecstream.server.results;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.protocol.v1.ResultBatch;
+import io.ecstream.server.runtime.MemoryBudget;
 import io.ecstream.server.storage.RecordLog;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -17,6 +18,7 @@ final class ResultWriter {
   private final RecordLog log;
   private final IntSupplier getSinkPair;
   private final long maxUnsyncedBytes;
+  private final MemoryBudget budget;
   private final long writeDelayNanos;
   private final Consumer<ResultEntry> syncListener;
   private final Deque<ResultEntry> queue = new ArrayDeque<>();
@@ -27,17 +29,28 @@ final class ResultWriter {
       RecordLog log,
       IntSupplier getSinkPair,
       long maxUnsyncedBytes,
+      MemoryBudget budget,
       long writeDelayNanos,
       Consumer<ResultEntry> syncListener) {
     this.log = log;
     this.getSinkPair = getSinkPair;
     this.maxUnsyncedBytes = maxUnsyncedBytes;
+    this.budget = budget;
     this.writeDelayNanos = writeDelayNanos;
     this.syncListener = syncListener;
   }
 
   boolean hasCapacity() {
-    return unsyncedBytes < maxUnsyncedBytes;
+    return unsyncedBytes < getLimitBytes();
+  }
+
+  private long getLimitBytes() {
+    return Math.min(maxUnsyncedBytes, budget.getLimitBytes());
+  }
+
+  private void addUnsyncedBytes(long byteCount) {
+    unsyncedBytes += byteCount;
+    budget.addBytes(byteCount);
   }
 
   /** Returns whether the queued results below {@code offset} fill less than half of the memory. */
@@ -53,7 +66,7 @@ final class ResultWriter {
   void queueEntry(ResultEntry entry, ResultBatch batch, long nowNanos) {
     entry.unsynced = batch;
     entry.queuedNanos = nowNanos;
-    unsyncedBytes += entry.chargedBytes;
+    addUnsyncedBytes(entry.chargedBytes);
     queue.addLast(entry);
   }
 
@@ -62,7 +75,7 @@ final class ResultWriter {
     if (entry.stored != null) {
       log.release(entry.stored);
     } else {
-      unsyncedBytes -= entry.chargedBytes;
+      addUnsyncedBytes(-entry.chargedBytes);
     }
     entry.stored = null;
     entry.unsynced = null;
@@ -73,7 +86,7 @@ final class ResultWriter {
       ResultEntry entry = queue.getFirst();
       if (entry.unsynced != null) {
         boolean isDue =
-            nowNanos - entry.queuedNanos >= writeDelayNanos || unsyncedBytes > maxUnsyncedBytes / 2;
+            nowNanos - entry.queuedNanos >= writeDelayNanos || unsyncedBytes > getLimitBytes() / 2;
         if (!isDue || writingBytes > MAX_WRITING_BYTES || !log.isWritable()) {
           return;
         }
@@ -98,7 +111,7 @@ final class ResultWriter {
           } else {
             entry.stored = stored.get();
             entry.unsynced = null;
-            unsyncedBytes -= entry.chargedBytes;
+            addUnsyncedBytes(-entry.chargedBytes);
             syncListener.accept(entry);
           }
         });

@@ -9,6 +9,7 @@ import io.ecstream.server.metadata.subscriptions.SubscriptionReader;
 import io.ecstream.server.metadata.subscriptions.SubscriptionTable;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
+import io.ecstream.server.runtime.MemoryUse;
 import io.ecstream.server.runtime.ResponseStream;
 import io.grpc.Status;
 import java.util.ArrayList;
@@ -85,7 +86,7 @@ final class SubscriberFeeds {
     this.environment = environment;
     this.store = store;
     this.errors = errors;
-    readBudget = new ReadBudget(environment.getMaxQueueBytes());
+    readBudget = new ReadBudget(environment.getMemory().getBudget(MemoryUse.RESULT_READS));
   }
 
   void addFeed(

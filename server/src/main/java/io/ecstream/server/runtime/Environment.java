@@ -28,17 +28,16 @@ public interface Environment {
 
   MeterRegistry getMeterRegistry();
 
-  /**
-   * Returns the bound on one large in-memory queue or cache of a source or sink. A node has at most
-   * five, which leaves half the heap free.
-   */
+  MemoryAccount getMemory();
+
+  /** Returns the maximum of one large queue or cache. Its {@link MemoryBudget} may allow less. */
   default long getMaxQueueBytes() {
-    return Math.min(384L << 20, Runtime.getRuntime().maxMemory() / 10);
+    return getMemory().getMaxQueueBytes();
   }
 
   /** Returns the heap that a source or sink may use for the index of its retained results. */
   default long getMaxResultIndexBytes() {
-    return Runtime.getRuntime().maxMemory() / RESULT_INDEX_HEAP_DIVISOR;
+    return getMemory().getHeapBytes() / RESULT_INDEX_HEAP_DIVISOR;
   }
 
   /** Queues {@code task} for the role thread. Thread-safe. */

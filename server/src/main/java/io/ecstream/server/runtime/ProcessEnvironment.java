@@ -13,10 +13,16 @@ public final class ProcessEnvironment implements Environment {
   private final NodeExecutors executors;
   private final Network network;
   private final MeterRegistry registry;
+  private final MemoryAccount memory;
   private final RandomGenerator random = new SplittableRandom();
 
   public ProcessEnvironment(
-      String nodeId, NodeExecutors executors, Network network, MeterRegistry registry) {
+      String nodeId,
+      NodeExecutors executors,
+      Network network,
+      MeterRegistry registry,
+      MemoryAccount memory) {
+    this.memory = memory;
     this.nodeId = nodeId;
     this.executors = executors;
     this.network = network;
@@ -51,6 +57,11 @@ public final class ProcessEnvironment implements Environment {
   @Override
   public MeterRegistry getMeterRegistry() {
     return registry;
+  }
+
+  @Override
+  public MemoryAccount getMemory() {
+    return memory;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.ecstream.server.scoring;
 
+import io.ecstream.server.runtime.MemoryBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -19,20 +20,21 @@ final class EarlyInputs {
   }
 
   private final TreeMap<Long, Inputs> inputsByBatch = new TreeMap<>();
-  private final long maxBytes;
-  private long totalBytes;
+  private final MemoryBudget budget;
 
-  EarlyInputs(long maxBytes) {
-    this.maxBytes = maxBytes;
+  /** Takes over {@code budget} from the inputs of an earlier pipeline. */
+  EarlyInputs(MemoryBudget budget) {
+    this.budget = budget;
+    budget.setBytes(0);
   }
 
   void addInput(long batch, int byteCount, Consumer<BatchTask> handler) {
     Inputs inputs = inputsByBatch.computeIfAbsent(batch, _ -> new Inputs());
     inputs.handlers.add(handler);
     inputs.byteCount += byteCount + INPUT_OVERHEAD_BYTES;
-    totalBytes += byteCount + INPUT_OVERHEAD_BYTES;
-    while (totalBytes > maxBytes && inputsByBatch.size() > 1) {
-      totalBytes -= inputsByBatch.pollFirstEntry().getValue().byteCount;
+    budget.addBytes(byteCount + INPUT_OVERHEAD_BYTES);
+    while (budget.getFreeBytes() < 0 && inputsByBatch.size() > 1) {
+      budget.addBytes(-inputsByBatch.pollFirstEntry().getValue().byteCount);
     }
   }
 
@@ -41,7 +43,7 @@ final class EarlyInputs {
     while (!inputsByBatch.isEmpty() && inputsByBatch.firstKey() <= task.entry.getBatch()) {
       boolean isOwn = inputsByBatch.firstKey() == task.entry.getBatch();
       Inputs inputs = inputsByBatch.pollFirstEntry().getValue();
-      totalBytes -= inputs.byteCount;
+      budget.addBytes(-inputs.byteCount);
       if (isOwn) {
         inputs.handlers.forEach(handler -> handler.accept(task));
       }

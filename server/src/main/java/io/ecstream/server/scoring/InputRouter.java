@@ -5,6 +5,7 @@ import io.ecstream.core.coding.ErasureCode;
 import io.ecstream.core.plan.PlanSelector;
 import io.ecstream.server.metadata.order.BatchOrder;
 import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.MemoryUse;
 import io.ecstream.server.wire.Manifest;
 import io.ecstream.server.wire.Manifests;
 import io.ecstream.server.wire.PieceReplies;
@@ -46,9 +47,10 @@ final class InputRouter {
     this.hedgeControl = hedgeControl;
     this.planSelector = planSelector;
     this.decoder = decoder;
-    earlyInputs = new EarlyInputs(environment.getMaxQueueBytes() / 4);
+    earlyInputs = new EarlyInputs(environment.getMemory().getBudget(MemoryUse.EARLY_INPUTS));
     unboundManifests =
-        new UnboundManifests(environment.getMaxQueueBytes() / 4, this::deliverManifests);
+        new UnboundManifests(
+            environment.getMemory().getBudget(MemoryUse.UNBOUND_MANIFESTS), this::deliverManifests);
   }
 
   /** Most replies precede or follow the k-th, and every second model is a duplicate. */

@@ -14,6 +14,7 @@ import io.ecstream.server.metadata.JobCatalog;
 import io.ecstream.server.metadata.order.BatchOrder;
 import io.ecstream.server.metadata.order.RunBoundaries;
 import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.MemoryUse;
 import io.ecstream.server.runtime.PeerMonitor;
 import io.ecstream.server.runtime.StageTimers;
 import io.ecstream.server.tables.ModelLoader;
@@ -85,7 +86,9 @@ public final class ScoringPipeline {
     this.listener = listener;
     this.isResultMissing = isResultMissing;
     this.pairs = pairs;
-    window = new TaskWindow(start.getNextBatch());
+    window =
+        new TaskWindow(
+            start.getNextBatch(), environment.getMemory().getBudget(MemoryUse.SCORING_WINDOW));
     foreignUpdates = new ForeignUpdateFetcher(environment.getNetwork(), peers, pairs);
     this.environment = environment;
     this.jobs = jobs;
@@ -245,7 +248,9 @@ public final class ScoringPipeline {
     int updateCount = 0;
     long labelledBytes = 0;
     long payloadBytes = 0;
-    while (window.getEndBatch() < endBatch && window.getByteCount() < limits.maxBytes()) {
+    while (window.getEndBatch() < endBatch
+        && window.getByteCount() < limits.maxBytes()
+        && window.hasMemory()) {
       OrderedBatch entry = order.getBatch(window.getEndBatch());
       BatchTask task =
           new BatchTask(

@@ -1,5 +1,6 @@
 package io.ecstream.server.scoring;
 
+import io.ecstream.server.runtime.MemoryBudget;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -10,9 +11,13 @@ final class TaskWindow {
   private final List<BatchTask> tasks = new ArrayList<>();
   private final List<BatchTask> readOnlyTasks = Collections.unmodifiableList(tasks);
   private long firstBatch;
+  private final MemoryBudget budget;
   private long byteCount;
 
-  TaskWindow(long firstBatch) {
+  /** Takes over {@code budget} from the window of an earlier pipeline. */
+  TaskWindow(long firstBatch, MemoryBudget budget) {
+    this.budget = budget;
+    budget.setBytes(0);
     this.firstBatch = firstBatch;
   }
 
@@ -35,6 +40,11 @@ final class TaskWindow {
     return byteCount;
   }
 
+  /** Returns whether the node's memory allows a further task. */
+  boolean hasMemory() {
+    return byteCount < budget.getLimitBytes();
+  }
+
   @Nullable BatchTask findTask(long batch) {
     return batch >= firstBatch && batch < getEndBatch()
         ? tasks.get((int) (batch - firstBatch))
@@ -45,6 +55,7 @@ final class TaskWindow {
   void addTask(BatchTask task) {
     tasks.add(task);
     byteCount += task.memoryBytes;
+    budget.setBytes(byteCount);
   }
 
   /** Removes and returns the tasks before {@code batch}, which may be beyond the window. */
@@ -56,6 +67,7 @@ final class TaskWindow {
     for (BatchTask task : removed) {
       byteCount -= task.memoryBytes;
     }
+    budget.setBytes(byteCount);
     return removed;
   }
 }

@@ -5,6 +5,7 @@ import static io.ecstream.server.runtime.Timeouts.PIECE_TIMEOUT_NANOS;
 import com.google.common.collect.HashBiMap;
 import io.ecstream.server.metadata.order.BatchOrder;
 import io.ecstream.server.metadata.order.EarlyBindings;
+import io.ecstream.server.runtime.MemoryBudget;
 import io.ecstream.server.wire.Manifest;
 import io.ecstream.server.wire.Manifests;
 import java.util.ArrayDeque;
@@ -33,24 +34,25 @@ final class UnboundManifests {
     }
   }
 
-  private final long maxBytes;
+  private final MemoryBudget budget;
   private final Handler handler;
   private final Deque<Arrival> arrivals = new ArrayDeque<>();
-  private long byteCount;
 
   /** The end of the order with which all arrivals were last compared, or -1. */
   private long comparedEndBatch = -1;
 
-  UnboundManifests(long maxBytes, Handler handler) {
-    this.maxBytes = maxBytes;
+  /** Takes over {@code budget} from the manifests of an earlier pipeline. */
+  UnboundManifests(MemoryBudget budget, Handler handler) {
+    this.budget = budget;
+    budget.setBytes(0);
     this.handler = handler;
   }
 
   void addManifests(String holderId, Manifests manifests, long nowNanos) {
     arrivals.add(new Arrival(holderId, manifests, nowNanos));
-    byteCount += arrivals.getLast().getByteCount();
+    budget.addBytes(arrivals.getLast().getByteCount());
     comparedEndBatch = -1;
-    while (byteCount > maxBytes && arrivals.size() > 1) {
+    while (budget.getFreeBytes() < 0 && arrivals.size() > 1) {
       dropOldest();
     }
   }
@@ -69,14 +71,14 @@ final class UnboundManifests {
       Arrival arrival = iterator.next();
       if (order.findRetainedRecord(arrival.manifests().getEarlyBinding().getRecordId()) != null) {
         iterator.remove();
-        byteCount -= arrival.getByteCount();
+        budget.addBytes(-arrival.getByteCount());
         bindArrival(arrival, order);
       }
     }
   }
 
   private void dropOldest() {
-    byteCount -= arrivals.removeFirst().getByteCount();
+    budget.addBytes(-arrivals.removeFirst().getByteCount());
   }
 
   /**

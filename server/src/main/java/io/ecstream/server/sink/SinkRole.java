@@ -85,6 +85,7 @@ public final class SinkRole implements Role {
             pair::getNumber,
             storedResults,
             environment.getMaxQueueBytes(),
+            environment.getMemory(),
             RESULT_WRITE_DELAY_NANOS);
     resultServer = new ResultServer(environment, services, store, config);
     tables = SinkTables.create(environment, services.getReplica(), services.getTableHolder());
@@ -231,6 +232,7 @@ public final class SinkRole implements Role {
       reporter.poll(checkpoint, store, pair.getNumber(), nowNanos);
       skipRequests.poll(nowNanos);
       tables.poll(checkpoint, nowNanos);
+      tables.loader().chargeTables(jobs.getLearner(jobs.getLatestEpoch()));
     }
     upgradeRequests.poll(nowNanos);
     services.poll(

@@ -1,7 +1,7 @@
 package io.ecstream.server.source;
 
-import io.ecstream.server.metadata.order.BatchOrder;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 
 /**
  * Decides whether a request fits under the backlog bound and the bound on uncommitted bytes.
@@ -11,13 +11,14 @@ import java.util.Optional;
  * accepted.
  */
 record BacklogLimiter(
-    BacklogShares shares, long maxBacklogBytes, long maxUncommittedBytes, int sourceCount) {
+    BacklogShares shares, long maxBacklogBytes, LongSupplier uncommittedLimit, int sourceCount) {
   private static final int RESERVE_DIVISOR = 4;
   private static final int QUIET_RESERVE_DIVISOR = 8;
 
   /** Returns the reason to refuse a request that would add {@code requestBytes}, if any. */
   Optional<String> findRefusalReason(String producerId, long requestBytes, long backlogBytes) {
     long uncommittedBytes = shares.getUncommittedBytes();
+    long maxUncommittedBytes = uncommittedLimit.getAsLong();
     if (exceedsBacklog(producerId, requestBytes, backlogBytes, maxBacklogBytes)) {
       return Optional.of(
           "the backlog of %d bytes is near backlog.max_bytes (%d); subscribers must consume results first"
@@ -58,11 +59,11 @@ record BacklogLimiter(
   }
 
   /**
-   * Applies {@link #exceedsBacklog} to the backlog at which {@code order} would be full. Below half
-   * of its limit, the entries are too few for that estimate.
+   * Applies {@link #exceedsBacklog} to the backlog at which the order would be full. Below half of
+   * its limit, the entries are too few for that estimate.
    */
-  boolean exceedsOrder(String producerId, long requestBytes, long backlogBytes, BatchOrder order) {
-    double usedFraction = order.getUsedFraction();
+  boolean exceedsOrder(
+      String producerId, long requestBytes, long backlogBytes, double usedFraction) {
     long boundBytes = (long) ((double) backlogBytes / usedFraction);
     return usedFraction >= 0.5
         && boundBytes < maxBacklogBytes

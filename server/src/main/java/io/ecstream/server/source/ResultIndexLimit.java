@@ -1,12 +1,17 @@
 package io.ecstream.server.source;
 
+import io.ecstream.core.model.Learner;
 import io.ecstream.protocol.v1.Member;
 import io.ecstream.server.backup.LeaseBatchLimit;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.metadata.members.SinkPairTable;
+import io.ecstream.server.metadata.order.BatchOrder;
 import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.results.ResultStore;
+import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
+import io.ecstream.server.runtime.MemoryAccount;
+import io.ecstream.server.tables.TableMemory;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 
@@ -23,6 +28,7 @@ final class ResultIndexLimit {
   private final Interval updateInterval = Interval.ofMillis(50);
   private final LeaseBatchLimit leaseLimit;
   private long maxBatchCount = Long.MAX_VALUE;
+  private long maxOrderBytes = Long.MAX_VALUE;
 
   ResultIndexLimit(MetadataReplica replica, MeterRegistry registry) {
     this.replica = replica;
@@ -46,6 +52,14 @@ final class ResultIndexLimit {
         : (long) ((double) backlogBytes / (double) batchCount * (double) maxBatchCount);
   }
 
+  /**
+   * Returns how full the order is, by its own limits or by what the smallest heap leaves for it.
+   */
+  double computeOrderFraction(BatchOrder order) {
+    return Math.max(
+        order.getUsedFraction(), (double) order.estimateHeapBytes() / (double) maxOrderBytes);
+  }
+
   void poll(long nowNanos) {
     if (!replica.isSessionOpen() || !updateInterval.tryRestart(nowNanos)) {
       return;
@@ -57,6 +71,13 @@ final class ResultIndexLimit {
             .mapToLong(this::computeCapacity)
             .filter(capacity -> capacity > 0)
             .map(capacity -> Math.max(Math.ceilDiv(capacity, 2), capacity - RESERVED_BATCH_COUNT))
+            .min()
+            .orElse(Long.MAX_VALUE);
+    maxOrderBytes =
+        replica.getState().getMembers().getMembership().getMembersList().stream()
+            .map(Member::getId)
+            .filter(nodeId -> getHeapBytes(nodeId) > 0)
+            .mapToLong(this::computeOrderAllowance)
             .min()
             .orElse(Long.MAX_VALUE);
     leaseLimit.endOversizedLeases(maxBatchCount);
@@ -72,8 +93,27 @@ final class ResultIndexLimit {
     SinkPairTable pairs = state.getSinkPairs();
     // A source may copy every pair, and each pair has results or a placeholder per micro-batch.
     int storeCount = pairs.findPairOf(nodeId) == null ? Math.max(1, pairs.listPairs().size()) : 1;
-    return state.getSession(nodeId).getMaxResultIndexBytes()
+    return MemoryAccount.computeIndexAllowance(
+            getHeapBytes(nodeId), state.estimateHeapBytes() + computeTableBytes(nodeId))
         / storeCount
         / ResultStore.INDEX_BYTES_PER_BATCH;
+  }
+
+  private long computeOrderAllowance(String nodeId) {
+    long producerBytes = replica.getState().getProducers().getRegistry().getChargedBytes();
+    return MemoryAccount.computeOrderAllowance(
+        getHeapBytes(nodeId), producerBytes + computeTableBytes(nodeId));
+  }
+
+  private long getHeapBytes(String nodeId) {
+    return replica.getState().getSession(nodeId).getMaxResultIndexBytes()
+        * Environment.RESULT_INDEX_HEAP_DIVISOR;
+  }
+
+  private long computeTableBytes(String nodeId) {
+    Learner learner = replica.getJobs().findLearner(replica.getJobs().getLatestEpoch());
+    return learner == null || replica.getState().getSinkPairs().findPairOf(nodeId) == null
+        ? 0
+        : TableMemory.computePeakBytes(learner);
   }
 }

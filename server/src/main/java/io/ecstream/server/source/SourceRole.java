@@ -19,6 +19,8 @@ import io.ecstream.server.metadata.replica.HistoryFilter;
 import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.results.ResultCopier;
 import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.MemoryBudget;
+import io.ecstream.server.runtime.MemoryUse;
 import io.ecstream.server.runtime.Responder;
 import io.ecstream.server.runtime.Role;
 import io.ecstream.server.storage.NodeStorage;
@@ -41,6 +43,7 @@ public final class SourceRole implements Role {
   private final RecordLog payloadLog;
   private final long maxBacklogBytes;
   private final BacklogShares shares = new BacklogShares();
+  private final MemoryBudget uncommittedBudget;
   private final RequestPreparer preparer;
   private final JobDescriber jobDescriber;
   private final CreditBalance credit;
@@ -67,11 +70,12 @@ public final class SourceRole implements Role {
             services.getReplica(), environment.getMaxQueueBytes(), this::handleAcceptedMessage);
     replica = services.getReplica();
     payloadLog = storage.payloadLog();
+    uncommittedBudget = environment.getMemory().getBudget(MemoryUse.UNCOMMITTED_REQUESTS);
     maxBacklogBytes = config.settings().maxBacklogBytes();
     replica.addProposalListener(shares::recordProposal);
     int sourceCount = config.getNodeIds(NodeRole.SOURCE).size();
     limiter =
-        new BacklogLimiter(shares, maxBacklogBytes, environment.getMaxQueueBytes(), sourceCount);
+        new BacklogLimiter(shares, maxBacklogBytes, uncommittedBudget::getLimitBytes, sourceCount);
     indexLimit = new ResultIndexLimit(replica, environment.getMeterRegistry());
     latencyMeter = new LatencyMeter(environment.getNanoTime());
     weights = new SourceWeights(environment.getNodeId(), latencyMeter, slowStart);
@@ -169,6 +173,7 @@ public final class SourceRole implements Role {
       return;
     }
     shares.addUncommittedBytes(range.getProducerId(), chargedBytes);
+    uncommittedBudget.addBytes(chargedBytes);
     call.addPendingBytes(request.getPayloadBytes());
     listener.handleAdmission(request.events());
     runs.addRequest(
@@ -296,10 +301,11 @@ public final class SourceRole implements Role {
               .formatted(indexLimit.getMaxBatchCount()));
     }
     BatchOrder order = replica.getState().getOrder();
-    if (limiter.exceedsOrder(producerId, chargedBytes, backlogBytes, order)) {
+    double orderFraction = indexLimit.computeOrderFraction(order);
+    if (limiter.exceedsOrder(producerId, chargedBytes, backlogBytes, orderFraction)) {
       return Optional.of(
           "the backlog is near the limit of %d unscored micro-batches; check that the processors and both sinks are running"
-              .formatted(Math.round(order.getRetainedCount() / order.getUsedFraction())));
+              .formatted(Math.round(order.getRetainedCount() / orderFraction)));
     }
     return limiter.findRefusalReason(producerId, chargedBytes, backlogBytes);
   }
@@ -309,7 +315,7 @@ public final class SourceRole implements Role {
     ClusterConfig activeConfig = view.getActiveConfig(List.of(environment.getNodeId()));
     int sourceCount = activeConfig.getNodeIds(NodeRole.SOURCE).size();
     limiter =
-        new BacklogLimiter(shares, maxBacklogBytes, environment.getMaxQueueBytes(), sourceCount);
+        new BacklogLimiter(shares, maxBacklogBytes, uncommittedBudget::getLimitBytes, sourceCount);
     runs.setSourceCount(sourceCount);
     committer.setSourceCount(sourceCount);
     replicator.replaceConfig(activeConfig);
@@ -379,6 +385,7 @@ public final class SourceRole implements Role {
 
   private void releaseRequest(AdmittedRequest request) {
     shares.addUncommittedBytes(request.getRange().getProducerId(), -request.chargedBytes());
+    uncommittedBudget.addBytes(-request.chargedBytes());
     request.call().addPendingBytes(-request.prepared().getPayloadBytes());
   }
 }

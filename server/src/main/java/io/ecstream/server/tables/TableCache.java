@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * sink's checkpoint on, and some earlier ones, which a sink that is behind may need.
  */
 final class TableCache {
-  private static final long MAX_EARLIER_BYTES = 32 << 20;
+  static final long MAX_EARLIER_BYTES = 32 << 20;
 
   /**
    * A cached version.
@@ -37,6 +37,11 @@ final class TableCache {
       return entry.table();
     }
     return imported != null && imported.getReference().id() == id ? imported : null;
+  }
+
+  /** Returns the memory beside the arrays of the latest version. */
+  long getByteCount() {
+    return byteCount + (imported == null ? 0 : imported.boundArrayBytes() / 2);
   }
 
   /** Returns the version that the update chain has reached. */

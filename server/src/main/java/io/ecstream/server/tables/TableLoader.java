@@ -5,6 +5,7 @@ import static io.ecstream.server.runtime.Timeouts.PROGRESS_REPORT_INTERVAL_NANOS
 import com.google.protobuf.ByteString;
 import io.ecstream.core.model.HashedWeights;
 import io.ecstream.core.model.Job;
+import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
 import io.ecstream.core.model.TableReference;
 import io.ecstream.core.model.TableSnapshot;
@@ -14,6 +15,7 @@ import io.ecstream.server.metadata.models.TableRegistry;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.runtime.Interval;
+import io.ecstream.server.runtime.MemoryUse;
 import io.ecstream.server.wire.Checkpoint;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -65,8 +67,7 @@ public final class TableLoader implements ModelLoader {
   private static void validateHeap(Job job, String sinkName, long maxResultIndexBytes) {
     int challengerCount = job.challengers().size();
     long bytesPerWeight =
-        HEAP_BYTES_PER_WEIGHT
-            + (challengerCount == 0 ? 0 : (challengerCount + 1) * HEAP_BYTES_PER_CANDIDATE_WEIGHT);
+        HEAP_BYTES_PER_WEIGHT + TableMemory.countCandidates(job) * HEAP_BYTES_PER_CANDIDATE_WEIGHT;
     long requiredMib = job.hasHashedColumns() ? (bytesPerWeight << job.hashing().bits()) >> 20 : 0;
     long heapMib = (maxResultIndexBytes * Environment.RESULT_INDEX_HEAP_DIVISOR) >> 20;
     if (heapMib < requiredMib) {
@@ -135,6 +136,14 @@ public final class TableLoader implements ModelLoader {
   /** Call in each poll, with the state after the sink's latest result. */
   public void poll(Checkpoint latest) {
     cache.evictTables(TableRegistry.findReference(latest.getModel()), latest.getNextBatch());
+  }
+
+  /** Call in each poll, with the learner of the latest job. */
+  public void chargeTables(Learner learner) {
+    environment
+        .getMemory()
+        .getBudget(MemoryUse.TABLES)
+        .setBytes(TableMemory.computeResidentBytes(learner) + cache.getByteCount());
   }
 
   /** Adds a version to the cache if it can be read, and then runs {@code completion}. */

@@ -8,6 +8,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.core.model.TableSnapshot;
 import io.ecstream.core.model.WeightTable;
 import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.MemoryUse;
 import io.ecstream.server.wire.FetchTable;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.TablePart;
@@ -121,6 +122,17 @@ final class TableSupplier {
         entries.remove();
       }
     }
+    chargeEncodings();
+  }
+
+  private void chargeEncodings() {
+    environment
+        .getMemory()
+        .getBudget(MemoryUse.TABLE_SNAPSHOTS)
+        .setBytes(
+            encodings.values().stream()
+                .mapToLong(encoding -> encoding.bytes == null ? 0 : encoding.bytes.size())
+                .sum());
   }
 
   private TablePart createPart(FetchTable request, long baseId, Optional<ByteString> bytes) {
@@ -179,6 +191,7 @@ final class TableSupplier {
     if (bytes.isEmpty()) {
       encodings.remove(key);
     }
+    chargeEncodings();
     encoding.waiters.forEach(waiter -> waiter.accept(bytes));
     encoding.waiters.clear();
   }

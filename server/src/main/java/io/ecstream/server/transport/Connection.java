@@ -40,7 +40,7 @@ final class Connection {
       IoLoop loop,
       FrameDecoder decoder,
       MessageReceiver receiver,
-      int maxSendQueueBytes,
+      QueueLimit sendLimit,
       TransportMetrics metrics,
       ConnectionErrorHandler errorHandler) {
     this.channel = channel;
@@ -49,7 +49,7 @@ final class Connection {
     this.decoder = decoder;
     this.receiver = receiver;
     this.errorHandler = errorHandler;
-    sendQueue = new SendQueue(this, loop, new SocketWriter(socket), maxSendQueueBytes, metrics);
+    sendQueue = new SendQueue(this, loop, new SocketWriter(socket), sendLimit, metrics);
     receiver.setSpaceListener(this::resumeReading);
   }
 

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.server.wire.NodeMessage;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
@@ -20,21 +21,22 @@ final class MessageReceiver implements FrameDecoder.BodyHandler {
   private final IoLoop loop;
   private final Executor roleExecutor;
   private final Consumer<NodeMessage> messageHandler;
-  private final int maxQueuedBytes;
+  private final QueueLimit limit;
   private final TransportMetrics metrics;
   private final AtomicLong queuedBytes = new AtomicLong();
+  private final AtomicBoolean isPaused = new AtomicBoolean();
   private Runnable spaceListener = () -> {};
 
   MessageReceiver(
       IoLoop loop,
       Executor roleExecutor,
       Consumer<NodeMessage> messageHandler,
-      int maxQueuedBytes,
+      QueueLimit limit,
       TransportMetrics metrics) {
     this.loop = loop;
     this.roleExecutor = roleExecutor;
     this.messageHandler = messageHandler;
-    this.maxQueuedBytes = maxQueuedBytes;
+    this.limit = limit;
     this.metrics = metrics;
   }
 
@@ -44,7 +46,12 @@ final class MessageReceiver implements FrameDecoder.BodyHandler {
   }
 
   boolean isFull() {
-    return queuedBytes.get() >= maxQueuedBytes;
+    if (!limit.isFull(queuedBytes.get())) {
+      return false;
+    }
+    isPaused.set(true);
+    // The role thread may have released the last bytes before it could see the flag.
+    return limit.isFull(queuedBytes.get());
   }
 
   @Override
@@ -58,6 +65,7 @@ final class MessageReceiver implements FrameDecoder.BodyHandler {
     }
     int heapBytes = body.length + MESSAGE_OVERHEAD_BYTES;
     queuedBytes.addAndGet(heapBytes);
+    limit.budget().addBytes(heapBytes);
     roleExecutor.execute(
         () -> {
           messageHandler.accept(message);
@@ -73,8 +81,9 @@ final class MessageReceiver implements FrameDecoder.BodyHandler {
   }
 
   private void releaseBytes(int byteCount) {
-    long previousBytes = queuedBytes.getAndAdd(-byteCount);
-    if (previousBytes >= maxQueuedBytes && previousBytes - byteCount < maxQueuedBytes) {
+    limit.budget().addBytes(-byteCount);
+    long remainingBytes = queuedBytes.addAndGet(-byteCount);
+    if (isPaused.get() && !limit.isFull(remainingBytes) && isPaused.getAndSet(false)) {
       loop.execute(spaceListener);
     }
   }

@@ -5,6 +5,7 @@ import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.protocol.HostResolver;
 import io.ecstream.server.runtime.ClusterVersion;
+import io.ecstream.server.runtime.MemoryAccount;
 import io.ecstream.server.runtime.Network;
 import io.ecstream.server.security.NodeCertificates;
 import io.ecstream.server.wire.NodeMessage;
@@ -57,7 +58,8 @@ public final class NettyNetwork implements Network {
       @Nullable NodeCertificates certificates,
       TransportThreads threads,
       Executor roleExecutor,
-      MeterRegistry registry) {
+      MeterRegistry registry,
+      MemoryAccount memory) {
     this.config = config;
     this.localNode = config.getNode(nodeId);
     this.group = threads.setupGroup();
@@ -73,7 +75,8 @@ public final class NettyNetwork implements Network {
             roleExecutor,
             this::deliverMessage,
             metrics,
-            versionGate);
+            versionGate,
+            memory);
     this.acceptor = new Acceptor(config, localNode.role(), pipelineBuilder);
   }
 

@@ -4,6 +4,8 @@ import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.HostPort;
 import io.ecstream.config.NodeRole;
 import io.ecstream.config.certificates.Identity;
+import io.ecstream.server.runtime.MemoryAccount;
+import io.ecstream.server.runtime.MemoryUse;
 import io.ecstream.server.runtime.Network;
 import io.ecstream.server.security.NodeCertificates;
 import io.ecstream.server.security.TlsContexts;
@@ -62,6 +64,7 @@ final class PipelineBuilder {
   private final Executor roleExecutor;
   private final BiConsumer<String, NodeMessage> messageHandler;
   private final TransportMetrics metrics;
+  private final MemoryAccount memory;
   private final ConnectionErrorHandler errorHandler;
   private int bulkConnectionCount;
 
@@ -73,7 +76,9 @@ final class PipelineBuilder {
       Executor roleExecutor,
       BiConsumer<String, NodeMessage> messageHandler,
       TransportMetrics metrics,
-      VersionGate versionGate) {
+      VersionGate versionGate,
+      MemoryAccount memory) {
+    this.memory = memory;
     this.versionGate = versionGate;
     this.localRole = config.getNode(nodeId).role();
     this.threads = threads;
@@ -163,12 +168,20 @@ final class PipelineBuilder {
             loop,
             roleExecutor,
             message -> messageHandler.accept(peerId, message),
-            type.maxReceiveQueueBytes,
+            new QueueLimit(memory.getBudget(MemoryUse.RECEIVE_QUEUES), type.maxReceiveQueueBytes),
             metrics);
     FrameDecoder decoder = new FrameDecoder(MAX_FRAME_BYTES, partialFrames, receiver);
     Connection connection =
         new Connection(
-            socket, loop, decoder, receiver, type.maxSendQueueBytes, metrics, errorHandler);
+            socket,
+            loop,
+            decoder,
+            receiver,
+            new QueueLimit(memory.getBudget(MemoryUse.SEND_QUEUES), type.maxSendQueueBytes),
+            metrics,
+            errorHandler);
+    // A channel that closes before the takeover must release its messages too.
+    channel.closeFuture().addListener(_ -> connection.getSendQueue().close());
     if (type == LinkType.PROCESSOR) {
       socket.config().setTcpUserTimeout(PROCESSOR_TCP_USER_TIMEOUT_MILLIS);
     } else {

@@ -30,7 +30,7 @@ final class SendQueue {
   private final Connection connection;
   private final IoLoop loop;
   private final SocketWriter socket;
-  private final int maxQueuedBytes;
+  private final QueueLimit limit;
   private final TransportMetrics metrics;
   private final Queue<NodeMessage> messages = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
@@ -40,7 +40,7 @@ final class SendQueue {
 
   private volatile boolean isHeartbeatDue;
   private ByteSink output;
-  private boolean isClosed;
+  private volatile boolean isClosed;
 
   /** The bytes of the frames that the socket has not taken completely. */
   private long passBytes;
@@ -55,13 +55,13 @@ final class SendQueue {
       Connection connection,
       IoLoop loop,
       SocketWriter socket,
-      int maxQueuedBytes,
+      QueueLimit limit,
       TransportMetrics metrics) {
     this.connection = connection;
     this.loop = loop;
     this.socket = socket;
     this.output = socket;
-    this.maxQueuedBytes = maxQueuedBytes;
+    this.limit = limit;
     this.metrics = metrics;
   }
 
@@ -73,11 +73,15 @@ final class SendQueue {
   boolean offerMessage(NodeMessage message) {
     int frameBytes = FrameEncoder.getFrameBytes(message);
     long previousBytes = queuedBytes.getAndAdd(frameBytes);
-    if (previousBytes >= maxQueuedBytes) {
+    if (limit.isFull(previousBytes)) {
       queuedBytes.addAndGet(-frameBytes);
       return false;
     }
+    limit.budget().addBytes(frameBytes);
     messages.add(message);
+    if (isClosed) {
+      releaseMessages();
+    }
     if (loop.isCurrentThread()) {
       if (previousBytes + frameBytes > MAX_DEFERRED_BYTES && !loop.hasWriter()) {
         writeIfIdle();
@@ -127,10 +131,21 @@ final class SendQueue {
 
   /** Drops all messages. After it has returned, no thread uses the socket or the TLS session. */
   synchronized void close() {
+    if (isClosed) {
+      return;
+    }
     isClosed = true;
     socket.discardPendingBytes();
-    messages.clear();
+    limit.budget().addBytes(-passBytes);
+    passBytes = 0;
+    releaseMessages();
     metrics.droppedBytes.add(queuedBytes.get());
+  }
+
+  private void releaseMessages() {
+    for (NodeMessage message; (message = messages.poll()) != null; ) {
+      limit.budget().addBytes(-FrameEncoder.getFrameBytes(message));
+    }
   }
 
   private void writeIfIdle() {
@@ -168,6 +183,7 @@ final class SendQueue {
       return;
     }
     queuedBytes.addAndGet(-passBytes);
+    limit.budget().addBytes(-passBytes);
     metrics.sentBytes.add(passBytes);
     passBytes = 0;
     isClaimed.set(false);

@@ -11,6 +11,9 @@ import io.ecstream.protocol.v1.IngestGrpc;
 import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.MemoryAccount;
+import io.ecstream.server.runtime.MemoryBudget;
+import io.ecstream.server.runtime.MemoryUse;
 import io.ecstream.server.runtime.NodeExecutors;
 import io.ecstream.server.runtime.ProcessEnvironment;
 import io.ecstream.server.runtime.Role;
@@ -40,7 +43,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Semaphore;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -56,6 +58,8 @@ class ApiMemoryTest {
   /** A call starts with two tasks, and 32 requests are read ahead. */
   private static final int STALLED_TASK_COUNT = 34;
 
+  private final MemoryAccount memory = new MemoryAccount(4L * BUDGET_BYTES);
+  private final MemoryBudget budget = memory.getBudget(MemoryUse.WAITING_REQUESTS);
   private final Queue<Runnable> roleTasks = new ConcurrentLinkedQueue<>();
   private final Queue<Status.Code> closeCodes = new ConcurrentLinkedQueue<>();
   private final Queue<Object> responses = new ConcurrentLinkedQueue<>();
@@ -68,12 +72,12 @@ class ApiMemoryTest {
 
   @Test
   void endsTheCallsThatExceedTheBudgetAndThenRegainsAllOfIt() throws IOException {
-    Semaphore budget = new Semaphore(BUDGET_BYTES);
-    ManagedChannel channel = startServer(createIngestService(budget));
+
+    ManagedChannel channel = startServer(createIngestService());
 
     ClientCall<ProduceRequest, ?> first = startProducer(channel);
     waitUntil("the first call has stalled", () -> roleTasks.size() == STALLED_TASK_COUNT);
-    int fittingCount = budget.availablePermits() / (REQUEST.getSerializedSize() + 512);
+    long fittingCount = budget.getFreeBytes() / (REQUEST.getSerializedSize() + 512);
     for (int callIndex = 0; callIndex < 3; callIndex++) {
       startProducer(channel);
     }
@@ -85,46 +89,45 @@ class ApiMemoryTest {
     first.halfClose();
     waitUntil("every call has ended", () -> runRoleTasks() && closeCodes.size() == 4);
     assertThat(closeCodes).last().isEqualTo(Status.Code.OK);
-    assertThat(budget.availablePermits()).isEqualTo(BUDGET_BYTES);
+    assertThat(budget.getUsedBytes()).isZero();
   }
 
   @Test
   void chargesOneWindowToACallThatStallsTwice() throws IOException {
-    Semaphore budget = new Semaphore(BUDGET_BYTES);
-    ClientCall<?, ?> call = startProducer(startServer(createIngestService(budget)));
+
+    ClientCall<?, ?> call = startProducer(startServer(createIngestService()));
     waitUntil("the call has stalled", () -> roleTasks.size() == STALLED_TASK_COUNT);
-    int stalledBudgetBytes = budget.availablePermits();
+    long stalledBudgetBytes = budget.getUsedBytes();
 
     // After the two start tasks, taking 8 requests lets the last 8 arrive.
     for (int taskIndex = 0; taskIndex < 2 + 8; taskIndex++) {
       roleTasks.remove().run();
     }
     waitUntil("the call has stalled again", () -> roleTasks.size() == STALLED_TASK_COUNT - 2);
-    assertThat(budget.availablePermits()).isEqualTo(stalledBudgetBytes);
+    assertThat(budget.getUsedBytes()).isEqualTo(stalledBudgetBytes);
 
     call.halfClose();
     waitUntil("the call has ended", () -> runRoleTasks() && !closeCodes.isEmpty());
     assertThat(closeCodes).containsExactly(Status.Code.OK);
-    assertThat(budget.availablePermits()).isEqualTo(BUDGET_BYTES);
+    assertThat(budget.getUsedBytes()).isZero();
   }
 
   @Test
   void answersBundledRequestsInOrderWithOneMessage() throws IOException {
-    Semaphore budget = new Semaphore(BUDGET_BYTES);
 
-    sendAndAwaitClose(startServer(createIngestService(budget)), createBundle(31).build());
+    sendAndAwaitClose(startServer(createIngestService()), createBundle(31).build());
 
     assertThat(closeCodes).containsExactly(Status.Code.OK);
     assertThat(responses).hasSize(1);
     assertThat(((ProduceResponse) responses.remove()).getBundledResponsesList())
         .map(ProduceResponse::getFirstSequence)
         .isEqualTo(LongStream.rangeClosed(1, 31).boxed().toList());
-    assertThat(budget.availablePermits()).isEqualTo(BUDGET_BYTES);
+    assertThat(budget.getUsedBytes()).isZero();
   }
 
   @Test
   void endsACallWithAnOversizedOrNestedBundle() throws IOException {
-    ManagedChannel channel = startServer(createIngestService(new Semaphore(BUDGET_BYTES)));
+    ManagedChannel channel = startServer(createIngestService());
 
     sendAndAwaitClose(channel, createBundle(32).build());
     sendAndAwaitClose(channel, createBundle(1).addBundledRequests(createBundle(1)).build());
@@ -187,7 +190,13 @@ class ApiMemoryTest {
     Server server =
         NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
             .directExecutor()
-            .intercept(new CallLimiter(/* maxSubscribeCallCount= */ 0, new ConnectionLimiter()))
+            .intercept(
+                new CallLimiter(
+                    /* maxSubscribeCallCount= */ 0,
+                    new ConnectionLimiter(
+                        MemoryAccount.createForProcess(),
+                        /* reservedIndexBytes= */ 0,
+                        Runnable::run)))
             .addService(service)
             .build()
             .start();
@@ -197,7 +206,7 @@ class ApiMemoryTest {
     return channel;
   }
 
-  private IngestService createIngestService(Semaphore budget) {
+  private IngestService createIngestService() {
     ClusterConfig config =
         SocketFixtures.createConfig(
             null,
@@ -207,7 +216,7 @@ class ApiMemoryTest {
     Environment environment = createEnvironment();
     NodeStorage storage =
         NodeStorage.open(environment, new SimulatedDisk(new SplittableRandom(1), 1 << 30));
-    return new IngestService(environment, new SourceRole(environment, config, storage), budget);
+    return new IngestService(environment, new SourceRole(environment, config, storage));
   }
 
   private Environment createEnvironment() {
@@ -225,6 +234,7 @@ class ApiMemoryTest {
         "source-0",
         new NodeExecutors(roleExecutor, Runnable::run, Runnable::run, Runnable::run, Runnable::run),
         new SimulatedNetwork(new Scheduler(), new SplittableRandom(1)).getEndpoint("source-0"),
-        new SimpleMeterRegistry());
+        new SimpleMeterRegistry(),
+        memory);
   }
 }

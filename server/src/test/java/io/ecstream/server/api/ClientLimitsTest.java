@@ -11,6 +11,9 @@ import io.ecstream.protocol.v1.OpenProducerRequest;
 import io.ecstream.protocol.v1.OpenProducerResponse;
 import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.protocol.v1.ProduceResponse;
+import io.ecstream.server.runtime.MemoryAccount;
+import io.ecstream.server.runtime.MemoryBudget;
+import io.ecstream.server.runtime.MemoryUse;
 import io.ecstream.server.transport.EventLoops;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
@@ -28,7 +31,10 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -43,10 +49,14 @@ class ClientLimitsTest {
 
   private final EventLoopGroup group = EventLoops.createGroup("test", 1);
   private final List<ManagedChannel> channels = new ArrayList<>();
+  private final MemoryAccount memory = new MemoryAccount(MemoryAccount.MIN_HEAP_BYTES);
   private final Server server;
+  private volatile Executor roleExecutor = Runnable::run;
 
   ClientLimitsTest() throws IOException {
-    ConnectionLimiter connections = new ConnectionLimiter(12);
+    ConnectionLimiter connections =
+        new ConnectionLimiter(
+            memory, /* reservedIndexBytes= */ 0, task -> roleExecutor.execute(task), 12);
     server =
         NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
             .channelFactory(connections::createListener)
@@ -81,6 +91,41 @@ class ClientLimitsTest {
         .isEqualTo(Status.Code.UNAVAILABLE);
     channels.subList(4, 7).forEach(ManagedChannel::shutdownNow);
     await().until(() -> openProducer(channels.getFirst(), NEW_PRODUCER).isOk());
+  }
+
+  @Test
+  void refusesNewProducersAndThenConnectionsThatTheHeapCannotHold() {
+    MemoryBudget clients = memory.getBudget(MemoryUse.CLIENTS);
+    ManagedChannel channel = openChannel();
+    assertThat(openProducer(channel, NEW_PRODUCER).isOk()).isTrue();
+    long allowanceBytes = memory.computeClientAllowance(/* reservedIndexBytes= */ 0);
+    clients.addBytes(allowanceBytes * 2 / 3);
+
+    Status refusal = openProducer(channel, NEW_PRODUCER);
+
+    assertThat(refusal).matches(ClientLimits::isRefusal);
+    assertThat(refusal.getDescription()).contains("heap", "-Xmx");
+    assertThat(openProducer(openChannel(), CURSOR_UPDATE).isOk()).isTrue();
+    clients.addBytes(allowanceBytes / 3);
+    assertThat(openProducer(openChannel(), CURSOR_UPDATE).getCode())
+        .isEqualTo(Status.Code.UNAVAILABLE);
+    channels.forEach(ManagedChannel::shutdownNow);
+    await().until(() -> clients.getUsedBytes() == allowanceBytes * 2 / 3 + allowanceBytes / 3);
+  }
+
+  @Test
+  void aCancelledCallAndItsConnectionStayChargedUntilAStalledRoleHasRunItsTasks() {
+    Queue<Runnable> roleTasks = new ConcurrentLinkedQueue<>();
+    roleExecutor = roleTasks::add;
+    startCalls(openChannel(), 3, true);
+    long usedBytes = memory.getUsedBytes();
+
+    channels.getFirst().shutdownNow();
+
+    await().until(() -> roleTasks.size() == 3 + 1);
+    assertThat(memory.getUsedBytes()).isPositive().isEqualTo(usedBytes);
+    roleTasks.forEach(Runnable::run);
+    assertThat(memory.getUsedBytes()).isZero();
   }
 
   /** The 2,047 calls without the header count as eight each. */

@@ -10,6 +10,7 @@ import io.ecstream.protocol.v1.ResultsGrpc;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
 import io.ecstream.testing.ExpectedFailure;
+import io.ecstream.server.runtime.MemoryAccount;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
@@ -57,7 +58,13 @@ class SubscriberLimiterTest {
         NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
             .directExecutor()
             .intercept(limiter)
-            .intercept(new CallLimiter(limiter.getMaxCallCount(), new ConnectionLimiter()))
+            .intercept(
+                new CallLimiter(
+                    limiter.getMaxCallCount(),
+                    new ConnectionLimiter(
+                        MemoryAccount.createForProcess(),
+                        /* reservedIndexBytes= */ 0,
+                        Runnable::run)))
             .addService(new RespondingService())
             .build()
             .start();

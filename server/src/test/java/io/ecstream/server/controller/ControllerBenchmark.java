@@ -9,6 +9,7 @@ import io.ecstream.config.NodeRole;
 import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
+import io.ecstream.server.runtime.MemoryAccount;
 import io.ecstream.server.runtime.NodeExecutors;
 import io.ecstream.server.runtime.ProcessEnvironment;
 import io.ecstream.server.runtime.Role;
@@ -43,9 +44,11 @@ final class ControllerBenchmark implements Role {
     Thread.UncaughtExceptionHandler handler = (_, failure) -> failure.printStackTrace();
     TransportThreads threads = TransportThreads.create(0, handler);
     NodeExecutors executors = NodeExecutors.createSingleThreaded(threads.mainLoop(), handler);
+    MemoryAccount memory = MemoryAccount.createForProcess();
     NettyNetwork network =
-        new NettyNetwork(config, node.id(), null, threads, executors.role(), registry);
-    Environment environment = new ProcessEnvironment(node.id(), executors, network, registry);
+        new NettyNetwork(config, node.id(), null, threads, executors.role(), registry, memory);
+    Environment environment =
+        new ProcessEnvironment(node.id(), executors, network, registry, memory);
     NodeStorage storage = NodeStorage.open(environment, new FileDisk(node.dataDirectory()));
     replica = new MetadataReplica(environment, config, storage.historyLog());
     proposalInterval =

@@ -3,6 +3,8 @@ package io.ecstream.server.holder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.server.runtime.MemoryAccount;
+import io.ecstream.server.runtime.MemoryUse;
 import io.ecstream.server.wire.RecordId;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -10,7 +12,8 @@ import org.junit.jupiter.api.Test;
 final class PayloadCacheTest {
   private static final ByteString PAYLOAD = ByteString.copyFrom(new byte[100]);
 
-  private final PayloadCache cache = new PayloadCache(1600);
+  private final PayloadCache cache =
+      new PayloadCache(new MemoryAccount(1 << 30, 1600).getBudget(MemoryUse.PAYLOAD_CACHE));
 
   @Test
   void aBacklogKeepsItsOldestRecordsAndLeavesRoomToReadAhead() {

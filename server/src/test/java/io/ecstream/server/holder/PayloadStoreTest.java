@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.ecstream.server.holder.FakeRecordLog.FakeRecord;
 import io.ecstream.server.runtime.Checksums;
+import io.ecstream.server.runtime.MemoryAccount;
 import io.ecstream.server.storage.RecordLog.StoredRecord;
 import io.ecstream.server.wire.RecordId;
 import io.ecstream.server.wire.RecordReference;
@@ -32,7 +33,8 @@ final class PayloadStoreTest {
       new FakeRecord(REFERENCE.toByteString(), ByteString.copyFromUtf8("paylOad"));
 
   private final FakeRecordLog log = new FakeRecordLog(CORRUPTED_RECORD);
-  private final PayloadStore store = new PayloadStore(log, 1 << 20, _ -> {});
+  private final PayloadStore store =
+      new PayloadStore(log, new MemoryAccount(1 << 30, 1 << 20), _ -> {});
 
   @Test
   void neitherServesNorCountsAPayloadThatFailsTheChecksumOfItsSource() {

@@ -10,6 +10,7 @@ import io.ecstream.config.certificates.IdentityFiles;
 import io.ecstream.protocol.ClusterIdHeader;
 import io.ecstream.protocol.v1.AdminGrpc;
 import io.ecstream.protocol.v1.ResultsGrpc;
+import io.ecstream.server.runtime.MemoryAccount;
 import io.ecstream.server.security.NodeCertificates;
 import io.ecstream.server.transport.EventLoops;
 import io.ecstream.server.transport.LoopbackPorts;
@@ -66,6 +67,8 @@ class ApiServerTest {
             "test",
             new NodeCertificates(IdentityFiles.locate(directory, "sink-0")),
             new SimpleMeterRegistry(),
+            MemoryAccount.createForProcess(),
+            Runnable::run,
             List.of(
                 createEchoService(ResultsGrpc.SERVICE_NAME),
                 createEchoService(AdminGrpc.SERVICE_NAME)));
@@ -150,6 +153,8 @@ class ApiServerTest {
             "test",
             null,
             new SimpleMeterRegistry(),
+            MemoryAccount.createForProcess(),
+            Runnable::run,
             List.of(createEchoService(service)));
     ManagedChannel channel =
         Grpc.newChannelBuilder(address, InsecureChannelCredentials.create()).build();

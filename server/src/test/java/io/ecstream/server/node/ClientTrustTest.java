@@ -14,6 +14,7 @@ import io.ecstream.config.certificates.IdentityFiles;
 import io.ecstream.protocol.v1.ListSubscriptionsRequest;
 import io.ecstream.protocol.v1.ListSubscriptionsResponse;
 import io.ecstream.protocol.v1.ResultsGrpc;
+import io.ecstream.server.runtime.MemoryAccount;
 import io.ecstream.server.security.NodeCertificates;
 import io.ecstream.server.transport.EventLoops;
 import io.ecstream.server.transport.LoopbackPorts;
@@ -56,6 +57,8 @@ class ClientTrustTest {
             "test",
             new NodeCertificates(IdentityFiles.locate(directory, "sink-0")),
             new SimpleMeterRegistry(),
+            MemoryAccount.createForProcess(),
+            Runnable::run,
             List.of(new EmptyResultsService()));
     IdentityFiles files = IdentityFiles.locate(directory, "client");
     ClientConfig config =

@@ -76,6 +76,7 @@ final class ResultStoreTest {
         () -> 0,
         List.of(),
         Long.MAX_VALUE,
+        process.getMemory(),
         Long.MAX_VALUE);
   }
 }

@@ -11,6 +11,7 @@ import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.StreamFilter;
 import io.ecstream.server.metadata.subscriptions.SubscriptionFilter;
 import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.MemoryAccount;
 import io.ecstream.server.runtime.NodeExecutors;
 import io.ecstream.server.runtime.ProcessEnvironment;
 import io.ecstream.server.runtime.Role;
@@ -70,6 +71,7 @@ class ScanSchedulerTest {
           () -> 0,
           List.of(),
           Long.MAX_VALUE,
+          environment.getMemory(),
           Long.MAX_VALUE);
   private final ScanScheduler scheduler = new ScanScheduler(environment, store);
   private final List<Cursor> cursors = new ArrayList<>();
@@ -186,7 +188,8 @@ class ScanSchedulerTest {
         new NodeExecutors(
             roleExecutor, workerTasks::add, Runnable::run, Runnable::run, Runnable::run),
         new SimulatedNetwork(new Scheduler(), new SplittableRandom(1)).getEndpoint("sink-0"),
-        new SimpleMeterRegistry());
+        new SimpleMeterRegistry(),
+        MemoryAccount.createForProcess());
   }
 
   private static ResultBatch createBatch() {

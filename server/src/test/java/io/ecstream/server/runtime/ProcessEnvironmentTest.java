@@ -47,6 +47,7 @@ class ProcessEnvironmentTest {
         isSingleThreaded
             ? NodeExecutors.createSingleThreaded(threads.mainLoop(), handler)
             : NodeExecutors.createPooled(threads.mainLoop(), handler);
+    MemoryAccount memory = MemoryAccount.createForProcess();
     Network network =
         new NettyNetwork(
             createConfig(null, createNode("sink-0")),
@@ -54,8 +55,9 @@ class ProcessEnvironmentTest {
             null,
             threads,
             executors.role(),
-            registry);
-    environment = new ProcessEnvironment("sink-0", executors, network, registry);
+            registry,
+            memory);
+    environment = new ProcessEnvironment("sink-0", executors, network, registry, memory);
     executors.role().start(new CountingRole());
     waitUntil("the first poll", () -> pollCount.get() > 0);
   }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.metadata.order.BatchOrder;
+import io.ecstream.server.runtime.MemoryAccount;
+import io.ecstream.server.runtime.MemoryUse;
 import io.ecstream.server.wire.EarlyBinding;
 import io.ecstream.server.wire.Manifest;
 import io.ecstream.server.wire.Manifests;
@@ -28,7 +30,7 @@ final class UnboundManifestsTest {
   private final List<Map<Long, Integer>> bindings = new ArrayList<>();
   private final UnboundManifests unbound =
       new UnboundManifests(
-          MAX_BYTES,
+          new MemoryAccount(1 << 30, 4 * MAX_BYTES).getBudget(MemoryUse.UNBOUND_MANIFESTS),
           (_, manifests, indexesByBatch) -> {
             assertThat(manifests.getManifestsList())
                 .map(Manifest::getBatch)

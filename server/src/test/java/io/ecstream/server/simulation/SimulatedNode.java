@@ -10,6 +10,7 @@ import io.ecstream.server.controller.ControllerRole;
 import io.ecstream.server.processor.ProcessorRole;
 import io.ecstream.server.results.ResultKey;
 import io.ecstream.server.runtime.FatalNodeException;
+import io.ecstream.server.runtime.MemoryAccount;
 import io.ecstream.server.runtime.NodeRemovedException;
 import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.runtime.Role;
@@ -55,6 +56,7 @@ final class SimulatedNode {
 
   private final SimulatedCluster cluster;
   private SimulatedDisk disk;
+  private long heapBytes = SimulatedProcess.DEFAULT_HEAP_BYTES;
   private long maxResultIndexBytes = 1 << 30;
   private @Nullable Instance instance;
   private @Nullable RaftConsensus consensus;
@@ -109,6 +111,11 @@ final class SimulatedNode {
     this.maxResultIndexBytes = maxResultIndexBytes;
   }
 
+  /** Takes effect at the next start. */
+  void setHeapBytes(long heapBytes) {
+    this.heapBytes = heapBytes;
+  }
+
   void markDamaged() {
     hasUnassessedDamage = true;
   }
@@ -133,7 +140,7 @@ final class SimulatedNode {
     connections = new SimulatedConnections(cluster, config, fileConfig);
     SimulatedProcess process =
         new SimulatedProcess(config.id(), cluster.scheduler, cluster.random, connections, disk);
-    process.setMaxQueueBytes(cluster.maxQueueBytes);
+    process.setMemory(new MemoryAccount(heapBytes, cluster.maxQueueBytes));
     process.setMaxResultIndexBytes(maxResultIndexBytes);
     process.setFailureHandler(this::handleFailure);
     Role role;

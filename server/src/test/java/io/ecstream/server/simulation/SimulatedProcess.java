@@ -2,6 +2,7 @@ package io.ecstream.server.simulation;
 
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.FatalNodeException;
+import io.ecstream.server.runtime.MemoryAccount;
 import io.ecstream.server.runtime.Network;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -16,6 +17,8 @@ import java.util.random.RandomGenerator;
 
 /** One run of a node's process, from start to crash: the {@link Environment} of the simulation. */
 public final class SimulatedProcess implements Environment {
+  static final long DEFAULT_HEAP_BYTES = 4L << 30;
+
   private static final long MAX_COMPUTE_NANOS = 300_000;
   private static final long MAX_DISK_NANOS = 2_000_000;
 
@@ -50,7 +53,8 @@ public final class SimulatedProcess implements Environment {
   private long workerDelayNanos;
   private long wallClockErrorMillis;
   private long maxResultIndexBytes = 1 << 30;
-  private long maxQueueBytes = Scenario.UNREACHED_QUEUE_BYTES;
+  private MemoryAccount memory =
+      new MemoryAccount(DEFAULT_HEAP_BYTES, Scenario.UNREACHED_QUEUE_BYTES);
 
   public SimulatedProcess(
       String nodeId,
@@ -125,13 +129,13 @@ public final class SimulatedProcess implements Environment {
     return maxResultIndexBytes;
   }
 
-  void setMaxQueueBytes(long maxQueueBytes) {
-    this.maxQueueBytes = maxQueueBytes;
+  void setMemory(MemoryAccount memory) {
+    this.memory = memory;
   }
 
   @Override
-  public long getMaxQueueBytes() {
-    return maxQueueBytes;
+  public MemoryAccount getMemory() {
+    return memory;
   }
 
   @Override

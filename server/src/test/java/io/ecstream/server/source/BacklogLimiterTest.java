@@ -20,7 +20,7 @@ class BacklogLimiterTest {
   private static final int BOUND_BYTES = 1_000_000;
 
   private final BacklogShares shares = new BacklogShares();
-  private final BacklogLimiter limiter = new BacklogLimiter(shares, BOUND_BYTES, 200_000, 2);
+  private final BacklogLimiter limiter = new BacklogLimiter(shares, BOUND_BYTES, () -> 200_000, 2);
   private final MetadataSnapshot.Builder snapshot = MetadataSnapshot.newBuilder();
   private long startOffset;
   private long endOffset;
@@ -94,9 +94,15 @@ class BacklogLimiterTest {
   void reservesEntriesOfTheOrderForAQuietProducer() {
     commitEvents("flood", 100_000);
 
-    assertThat(limiter.exceedsOrder("flood", 1, endOffset, createOrder(74_000, 0))).isFalse();
-    assertThat(limiter.exceedsOrder("flood", 1, endOffset, createOrder(76_000, 0))).isTrue();
-    assertThat(limiter.exceedsOrder("quiet", 1, endOffset, createOrder(99_000, 0))).isFalse();
+    assertThat(
+            limiter.exceedsOrder("flood", 1, endOffset, createOrder(74_000, 0).getUsedFraction()))
+        .isFalse();
+    assertThat(
+            limiter.exceedsOrder("flood", 1, endOffset, createOrder(76_000, 0).getUsedFraction()))
+        .isTrue();
+    assertThat(
+            limiter.exceedsOrder("quiet", 1, endOffset, createOrder(99_000, 0).getUsedFraction()))
+        .isFalse();
   }
 
   /** The order is full at 250,000 row ranges. */
@@ -104,9 +110,12 @@ class BacklogLimiterTest {
   void reservesRowRangesOfTheOrderForAQuietProducer() {
     commitEvents("flood", 100_000);
 
-    assertThat(limiter.exceedsOrder("flood", 1, endOffset, createOrder(740, 250))).isFalse();
-    assertThat(limiter.exceedsOrder("flood", 1, endOffset, createOrder(760, 250))).isTrue();
-    assertThat(limiter.exceedsOrder("quiet", 1, endOffset, createOrder(990, 250))).isFalse();
+    assertThat(limiter.exceedsOrder("flood", 1, endOffset, createOrder(740, 250).getUsedFraction()))
+        .isFalse();
+    assertThat(limiter.exceedsOrder("flood", 1, endOffset, createOrder(760, 250).getUsedFraction()))
+        .isTrue();
+    assertThat(limiter.exceedsOrder("quiet", 1, endOffset, createOrder(990, 250).getUsedFraction()))
+        .isFalse();
   }
 
   private static BatchOrder createOrder(int entryCount, int rowRangesPerEntry) {

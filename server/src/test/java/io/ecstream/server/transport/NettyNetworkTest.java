@@ -11,6 +11,7 @@ import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.ConfigException;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.certificates.CertificateGenerator;
+import io.ecstream.server.runtime.MemoryAccount;
 import io.ecstream.server.transport.NetworkNode.Delivery;
 import io.ecstream.server.wire.NodeMessage;
 import java.nio.file.Path;
@@ -178,6 +179,35 @@ class NettyNetworkTest {
         indexes.add(sink.receiveMessage().message().getStoreRecord().getChecksum());
       }
       assertThat(indexes).containsOnlyOnce(2);
+    }
+  }
+
+  @Test
+  void theQueuesOfStalledPeersShareAQuarterOfTheHeapAndLeaveRoomForAnother() throws Exception {
+    ClusterConfig config =
+        createConfig(null, sourceNode, sinkNode, createNode("sink-1"), createNode("source-1"));
+    long heapBytes = MemoryAccount.MIN_HEAP_BYTES;
+    NodeMessage bulk = createMessage(1, 1 << 20);
+    try (NetworkNode source = new NetworkNode(config, "source-0", heapBytes);
+        NetworkNode healthy = new NetworkNode(config, "source-1", heapBytes)) {
+      try (NetworkNode first = new NetworkNode(config, "sink-0", heapBytes);
+          NetworkNode _ = new NetworkNode(config, "sink-1", heapBytes)) {
+        List.of("sink-0", "sink-1", "source-1").forEach(source::waitForConnection);
+        for (int attempt = 0; attempt < 500; attempt++) {
+          source.network.send("sink-0", bulk);
+          source.network.send("sink-1", bulk);
+          Thread.sleep(1);
+        }
+
+        assertThat(source.memory.getUsedBytes()).isLessThan(heapBytes / 4);
+        assertThat(first.memory.getUsedBytes()).isLessThan(heapBytes / 8);
+        waitUntil(
+            "the healthy peer's queue accepts a message",
+            () -> source.network.send("source-1", bulk));
+        assertThat(healthy.receiveMessage().message().equals(bulk)).isTrue();
+      }
+
+      waitUntil("the closed queues are released", () -> source.memory.getUsedBytes() == 0);
     }
   }
 

@@ -2,6 +2,7 @@ package io.ecstream.server.transport;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.config.ClusterConfig;
+import io.ecstream.server.runtime.MemoryAccount;
 import io.ecstream.server.security.NodeCertificates;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.StoreRecord;
@@ -25,6 +26,7 @@ final class NetworkNode implements AutoCloseable {
   record Delivery(String senderId, NodeMessage message) {}
 
   final NettyNetwork network;
+  final MemoryAccount memory;
 
   private final @Nullable NodeCertificates certificates;
   private final TransportThreads threads =
@@ -34,8 +36,14 @@ final class NetworkNode implements AutoCloseable {
   private final Queue<Delivery> deliveries = new ArrayDeque<>();
 
   NetworkNode(ClusterConfig config, String nodeId) {
+    this(config, nodeId, 4L << 30);
+  }
+
+  NetworkNode(ClusterConfig config, String nodeId, long heapBytes) {
     certificates = NodeCertificates.readIfConfigured(config, nodeId);
-    network = new NettyNetwork(config, nodeId, certificates, threads, roleTasks::add, registry);
+    memory = new MemoryAccount(heapBytes);
+    network =
+        new NettyNetwork(config, nodeId, certificates, threads, roleTasks::add, registry, memory);
     threads.mainLoop().startWithoutRole();
     network.start((senderId, message) -> deliveries.add(new Delivery(senderId, message)));
   }

@@ -11,6 +11,7 @@ import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.certificates.CertificateGenerator;
 import io.ecstream.server.runtime.FatalNodeException;
+import io.ecstream.server.runtime.MemoryAccount;
 import io.ecstream.server.runtime.Role;
 import io.ecstream.server.security.NodeCertificates;
 import io.ecstream.server.wire.NodeMessage;
@@ -50,7 +51,8 @@ class RoleLoopTest {
               NodeCertificates.readIfConfigured(config, nodeId),
               threads,
               threads.mainLoop(),
-              new SimpleMeterRegistry());
+              new SimpleMeterRegistry(),
+              MemoryAccount.createForProcess());
       network.start(this::handleMessage);
       threads.mainLoop().start(this);
     }

@@ -3,6 +3,7 @@ package io.ecstream.server.transport;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.certificates.CertificateGenerator;
+import io.ecstream.server.runtime.MemoryAccount;
 import io.ecstream.server.security.NodeCertificates;
 import io.ecstream.server.wire.NodeMessage;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -77,7 +78,8 @@ final class TransportBenchmark {
             NodeCertificates.readIfConfigured(config, nodeId),
             threads,
             Runnable::run,
-            new SimpleMeterRegistry());
+            new SimpleMeterRegistry(),
+            MemoryAccount.createForProcess());
     network.start(messageHandler);
     return network;
   }

@@ -31,6 +31,13 @@ public final class BatchOrder {
    */
   static final int MAX_RETAINED_BATCHES = 3_000_000;
 
+  private static final int HEAP_BYTES_PER_SPAN = 1024;
+
+  /** A span's array grows by doubling. */
+  private static final int HEAP_BYTES_PER_BATCH = 2 * Long.BYTES;
+
+  private static final int HEAP_BYTES_PER_ROW_RANGE = 64;
+
   /** Twice the micro-batches that can be in flight. */
   private static final int CACHED_BATCH_COUNT = 2048;
 
@@ -140,6 +147,14 @@ public final class BatchOrder {
 
   public int getSpanCount() {
     return spans.size();
+  }
+
+  /** Includes the index of the records on a node that holds them all. */
+  public long estimateHeapBytes() {
+    return (long) spans.size() * HEAP_BYTES_PER_SPAN
+        + (long) getRetainedCount() * HEAP_BYTES_PER_BATCH
+        + rowRangeCount * HEAP_BYTES_PER_ROW_RANGE
+        + importBytes;
   }
 
   public long getImportBytes() {

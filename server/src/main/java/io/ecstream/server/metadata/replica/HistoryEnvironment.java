@@ -1,6 +1,7 @@
 package io.ecstream.server.metadata.replica;
 
 import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.MemoryAccount;
 import io.ecstream.server.runtime.Network;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.function.Consumer;
@@ -62,8 +63,8 @@ public final class HistoryEnvironment implements Environment {
   }
 
   @Override
-  public long getMaxQueueBytes() {
-    return environment.getMaxQueueBytes();
+  public MemoryAccount getMemory() {
+    return environment.getMemory();
   }
 
   @Override
