@@ -22,6 +22,16 @@ public final class IndexedTextEncoder {
 
   private @Nullable TextIndex index;
 
+  /** Returns the memory of the dictionary, which is at most 2,176 KiB. */
+  public long getHeapBytes() {
+    return index == null ? 0 : index.getHeapBytes();
+  }
+
+  /** Frees the dictionary. The next column tells the decoder to do the same. */
+  public void clearDictionary() {
+    index = null;
+  }
+
   /**
    * Returns the indexed form of a column of {@link TextColumnCodec}. Returns nothing, and changes
    * nothing, if the column is small already or its entries exceed the dictionary.

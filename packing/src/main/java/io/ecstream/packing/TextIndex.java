@@ -37,6 +37,10 @@ final class TextIndex {
   private int size;
   private long byteCount;
 
+  long getHeapBytes() {
+    return (long) slots.length * Character.BYTES + (long) records.length * Long.BYTES;
+  }
+
   int getSize() {
     return size;
   }

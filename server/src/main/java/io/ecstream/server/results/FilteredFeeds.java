@@ -5,7 +5,6 @@ import static io.ecstream.server.runtime.Timeouts.FILTER_POLL_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.IDLE_POLL_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.SPARSE_HEARTBEAT_INTERVAL_NANOS;
 
-import io.ecstream.packing.IndexedTextEncoder;
 import io.ecstream.protocol.EventPacker;
 import io.ecstream.protocol.v1.FilteredResults;
 import io.ecstream.protocol.v1.ResultBatch;
@@ -16,6 +15,7 @@ import io.ecstream.server.metadata.subscriptions.SubscriptionFilter;
 import io.ecstream.server.metadata.subscriptions.SubscriptionReader;
 import io.ecstream.server.metadata.subscriptions.SubscriptionTable;
 import io.ecstream.server.runtime.Interval;
+import io.ecstream.server.runtime.MemoryBudget;
 import io.ecstream.server.runtime.ResponseStream;
 import io.grpc.Status;
 import java.util.ArrayList;
@@ -36,7 +36,7 @@ final class FilteredFeeds {
     final ResponseSizeLimit sizeLimit = new ResponseSizeLimit(ResultStore.MAX_READ_BYTES);
 
     /** Null if the rows are sent unpacked, which costs a small share of the streams less. */
-    final @Nullable IndexedTextEncoder streamEncoder;
+    final @Nullable StreamDictionary dictionary;
 
     /** The next_offset of the last response. No result from here up to nextOffset matches. */
     long sentOffset;
@@ -55,11 +55,11 @@ final class FilteredFeeds {
       this.reader = reader;
       this.stream = stream;
       sentOffset = firstOffset;
-      streamEncoder =
+      dictionary =
           filter.hasLargeShare()
                   && request.getAcceptsPackedEvents()
                   && request.getAcceptsIndexedStreams()
-              ? new IndexedTextEncoder()
+              ? new StreamDictionary(dictionaryBudget)
               : null;
       heartbeatInterval =
           Interval.ofNanos(
@@ -80,13 +80,13 @@ final class FilteredFeeds {
 
     @Override
     FilteredResults encodeResults(FilteredResults results) {
-      if (streamEncoder == null || !results.hasRows()) {
+      if (dictionary == null || !results.hasRows()) {
         return results;
       }
       ResultBatch rows = results.getRows();
       ResultBatch packed =
           rows.toBuilder().setPackedEvents(EventPacker.packEvents(rows.getEvents())).build();
-      return results.toBuilder().setRows(EventPacker.indexStreams(packed, streamEncoder)).build();
+      return results.toBuilder().setRows(dictionary.indexStreams(packed)).build();
     }
 
     @Override
@@ -100,6 +100,14 @@ final class FilteredFeeds {
       if (selection.isStoppedAtMatch()) {
         drainingFeeds.add(this);
       }
+    }
+
+    boolean releaseIfClosed() {
+      boolean isClosed = stream.isClosed();
+      if (isClosed && dictionary != null) {
+        dictionary.releaseMemory();
+      }
+      return isClosed;
     }
 
     void sendResponse(FilteredResults results, boolean isHealthy, long nowNanos) {
@@ -123,6 +131,7 @@ final class FilteredFeeds {
   private final ScanScheduler scheduler;
   private final ResultStore store;
   private final FeedErrors errors;
+  private final MemoryBudget dictionaryBudget;
   private final List<Feed> feeds = new ArrayList<>();
 
   /**
@@ -139,7 +148,12 @@ final class FilteredFeeds {
   private long checkDueNanos = Long.MIN_VALUE;
   private long endOffset;
 
-  FilteredFeeds(ScanScheduler scheduler, ResultStore store, FeedErrors errors) {
+  FilteredFeeds(
+      ScanScheduler scheduler,
+      ResultStore store,
+      FeedErrors errors,
+      MemoryBudget dictionaryBudget) {
+    this.dictionaryBudget = dictionaryBudget;
     this.scheduler = scheduler;
     this.store = store;
     this.errors = errors;
@@ -164,7 +178,7 @@ final class FilteredFeeds {
     }
     endOffset = state.getOrder().getNextOffset();
     if (nowNanos >= checkDueNanos) {
-      feeds.removeIf(feed -> feed.stream.isClosed());
+      feeds.removeIf(Feed::releaseIfClosed);
       checkDueNanos = nowNanos + ScanScheduler.computeIntervalNanos(feeds.size());
       checkedCount = 0;
     }

@@ -1,6 +1,5 @@
 package io.ecstream.server.results;
 
-import io.ecstream.packing.IndexedTextEncoder;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.EventPacker;
 import io.ecstream.protocol.v1.ResultBatch;
@@ -18,9 +17,10 @@ final class ResponseEncoder {
   private static final int MAX_UNPACKED_RESPONSE_BYTES = 3 << 20;
 
   private final SubscribeRequest request;
-  private final IndexedTextEncoder streamEncoder = new IndexedTextEncoder();
+  private final StreamDictionary dictionary;
 
-  ResponseEncoder(SubscribeRequest request) {
+  ResponseEncoder(SubscribeRequest request, StreamDictionary dictionary) {
+    this.dictionary = dictionary;
     this.request = request;
   }
 
@@ -78,9 +78,7 @@ final class ResponseEncoder {
           break;
         }
         response.addBatches(
-            request.getAcceptsIndexedStreams()
-                ? EventPacker.indexStreams(batch, streamEncoder)
-                : batch);
+            request.getAcceptsIndexedStreams() ? dictionary.indexStreams(batch) : batch);
       }
       response.setNextOffset(ResultStore.getEndOffset(stored));
     }

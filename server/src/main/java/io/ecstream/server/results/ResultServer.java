@@ -11,6 +11,7 @@ import io.ecstream.server.metadata.replica.MetadataReplica;
 import io.ecstream.server.metadata.subscriptions.SubscriptionFilter;
 import io.ecstream.server.metadata.subscriptions.SubscriptionReader;
 import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.MemoryUse;
 import io.ecstream.server.runtime.ResponseStream;
 import io.ecstream.server.wire.NodeMessage;
 
@@ -34,7 +35,12 @@ public final class ResultServer {
     repair = new ResultRepair(environment, store, lostResults, config.getNodeIds(NodeRole.SOURCE));
     FeedErrors errors = new FeedErrors(store, lostResults, services.getLossDetector());
     feeds = new SubscriberFeeds(environment, store, errors);
-    filteredFeeds = new FilteredFeeds(new ScanScheduler(environment, store), store, errors);
+    filteredFeeds =
+        new FilteredFeeds(
+            new ScanScheduler(environment, store),
+            store,
+            errors,
+            environment.getMemory().getBudget(MemoryUse.STREAM_DICTIONARIES));
     positionAdvancer = new PositionAdvancer(new ScanScheduler(environment, store), store, replica);
   }
 

@@ -29,6 +29,7 @@ final class SubscriberFeeds {
     final SubscriptionReader reader;
     final Stripe stripe;
     final ReadAhead readAhead;
+    final StreamDictionary dictionary;
     final ResponseEncoder encoder;
     final boolean isNoticesOnly;
     final PairAnnouncer.Call pairs;
@@ -54,18 +55,28 @@ final class SubscriberFeeds {
         SubscriptionReader reader,
         long nextOffset,
         PairAnnouncer.Call pairs,
-        ResponseStream<SubscribeResponse> stream) {
+        ResponseStream<SubscribeResponse> stream,
+        StreamDictionary dictionary) {
+      this.dictionary = dictionary;
       this.pairs = pairs;
       this.reader = reader;
       stripe = Stripe.fromRequest(request);
       readAhead = new ReadAhead(stripe);
       sizeLimit =
           new ResponseSizeLimit(stripe.getMaxResponseBytes(), stripe.getCatchUpResponseBytes());
-      encoder = new ResponseEncoder(request);
+      encoder = new ResponseEncoder(request, dictionary);
       isNoticesOnly = request.getNoticesOnly();
       this.nextOffset = nextOffset;
       sentOffset = nextOffset;
       this.stream = stream;
+    }
+
+    boolean releaseIfClosed() {
+      boolean isClosed = stream.isClosed();
+      if (isClosed) {
+        dictionary.releaseMemory();
+      }
+      return isClosed;
     }
 
     void sendResponse(SubscribeResponse.Builder response) {
@@ -95,7 +106,14 @@ final class SubscriberFeeds {
       long firstOffset,
       PairAnnouncer.Call pairs,
       ResponseStream<SubscribeResponse> stream) {
-    Feed feed = new Feed(request, reader, firstOffset, pairs, stream);
+    Feed feed =
+        new Feed(
+            request,
+            reader,
+            firstOffset,
+            pairs,
+            stream,
+            new StreamDictionary(environment.getMemory().getBudget(MemoryUse.STREAM_DICTIONARIES)));
     Status status = feed.stripe.validateFields();
     if (status.isOk()) {
       feeds.add(feed);
@@ -111,7 +129,7 @@ final class SubscriberFeeds {
       long computedOffset,
       long endOffset,
       long nowNanos) {
-    feeds.removeIf(feed -> feed.stream.isClosed());
+    feeds.removeIf(Feed::releaseIfClosed);
     readBudget.startReads();
     for (Feed feed : feeds) {
       // Another sink delivers the results of a feed of notices, so they may be released.

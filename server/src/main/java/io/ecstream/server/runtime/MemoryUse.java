@@ -26,6 +26,7 @@ public enum MemoryUse {
   UNBOUND_MANIFESTS(1),
   UNSYNCED_RESULTS(1),
   RESULT_READS(1),
+  STREAM_DICTIONARIES(0),
   SEND_QUEUES(1),
   RECEIVE_QUEUES(0);
 
@@ -48,7 +49,8 @@ public enum MemoryUse {
           LOADED_PAYLOADS,
           WAITING_DISPATCHES,
           UNSYNCED_RESULTS,
-          RESULT_READS ->
+          RESULT_READS,
+          STREAM_DICTIONARIES ->
           maxQueueBytes;
       case EARLY_INPUTS, UNBOUND_MANIFESTS -> maxQueueBytes / 4;
     };

@@ -11,6 +11,8 @@ import io.ecstream.protocol.v1.StreamFilter;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
 import io.ecstream.server.metadata.subscriptions.SubscriptionFilter;
+import io.ecstream.server.runtime.MemoryAccount;
+import io.ecstream.server.runtime.MemoryUse;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -24,7 +26,11 @@ class ResponseSizeTest {
 
   @Test
   void splitsAnUnpackedMicroBatch() {
-    ResponseEncoder encoder = new ResponseEncoder(SubscribeRequest.getDefaultInstance());
+    ResponseEncoder encoder =
+        new ResponseEncoder(
+            SubscribeRequest.getDefaultInstance(),
+            new StreamDictionary(
+                MemoryAccount.createForProcess().getBudget(MemoryUse.STREAM_DICTIONARIES)));
     for (long offset = 0; offset < RESULT_COUNT; ) {
       SubscribeResponse response =
           encoder.encodeBatches(batches, offset, Integer.MAX_VALUE).build();
