@@ -60,7 +60,7 @@ public final class UpgradeRequests {
 
   public void poll(long nowNanos) {
     while (!waitingCalls.isEmpty()
-        && (replica.getState().getVersions().listMissingIds().isEmpty()
+        && (isCheckComplete()
             || nowNanos - waitingCalls.getFirst().startNanos() > VERSION_CHECK_TIMEOUT_NANOS)) {
       Responder<FinalizeUpgradeResponse> responder = waitingCalls.removeFirst().responder();
       // Read before the barrier, after which another call may have replaced the check.
@@ -73,9 +73,16 @@ public final class UpgradeRequests {
     }
   }
 
+  /** A processor that has just restarted gets the same time to connect as a node to report. */
+  private boolean isCheckComplete() {
+    VersionTable versions = replica.getState().getVersions();
+    return versions.listMissingIds().isEmpty()
+        && findProcessorRefusal(versions.findTargetVersion()).isEmpty();
+  }
+
   private void submitFinalization(int target, Responder<FinalizeUpgradeResponse> responder) {
     List<NodeConfig> outdated = listOutdatedProcessors(target);
-    Optional<Status> refusal = findProcessorRefusal(target, outdated);
+    Optional<Status> refusal = findProcessorRefusal(target);
     if (refusal.isPresent()) {
       responder.fail(refusal.get());
       return;
@@ -102,9 +109,20 @@ public final class UpgradeRequests {
   }
 
   /** Refuses to exclude more processors of a group than its parity pieces replace. */
-  private Optional<Status> findProcessorRefusal(int target, List<NodeConfig> outdated) {
+  private Optional<Status> findProcessorRefusal(int target) {
+    if (target <= replica.getState().getClusterVersion()) {
+      return Optional.empty();
+    }
     ClusterConfig config = view.getConfig();
-    return outdated.stream()
+    // A processor that this sink cannot reach may run either release, and serve the other nodes.
+    return config.getNodes(NodeRole.PROCESSOR).stream()
+        .filter(
+            node ->
+                environment
+                    .getNetwork()
+                    .findSupportedVersions(node.id())
+                    .filter(versions -> versions.max() >= target)
+                    .isEmpty())
         .collect(
             Collectors.groupingBy(
                 node -> Objects.requireNonNullElse(node.group(), 0),
@@ -117,7 +135,11 @@ public final class UpgradeRequests {
         .map(
             ids ->
                 Status.OUT_OF_RANGE.withDescription(
-                    "nothing was changed: the processors %s do not support cluster version %d, and their group tolerates only %d failed; upgrade them first"
-                        .formatted(String.join(", ", ids), target, config.parityPieceCount())));
+                    "nothing was changed: the processors %s do not support cluster version %d or are not connected to %s, and their group tolerates only %d failed; upgrade and start them first"
+                        .formatted(
+                            String.join(", ", ids),
+                            target,
+                            environment.getNodeId(),
+                            config.parityPieceCount())));
   }
 }

@@ -75,8 +75,6 @@ final class Dispatcher {
     trainer = new HandoffTrainer(environment, getOrder);
   }
 
-  /** Returns the size of the payloads that workers have yet to process. */
-
   /** Returns whether labelled rows have waited long for the model of the preceding run. */
   boolean isUpdateChainBehind(long nowNanos) {
     for (WaitingDispatch waiting : waitingDispatches) {

@@ -2,6 +2,7 @@ package io.ecstream.server.monitoring;
 
 import io.ecstream.server.security.NodeCertificates;
 import io.ecstream.server.security.TlsContexts;
+import io.ecstream.server.transport.ConnectionEvictor;
 import io.ecstream.server.transport.EventLoops;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
@@ -36,12 +37,14 @@ public final class MonitoringServer {
         certificates == null
             ? null
             : certificates.addContext(TlsContexts::createOptionalAuthServerContext);
+    ConnectionEvictor evictor = new ConnectionEvictor();
     EventLoops.bindListener(
         group,
         address,
         new ChannelInitializer<>() {
           @Override
           protected void initChannel(Channel channel) {
+            evictor.addConnection(channel);
             if (certificates != null && tls != null) {
               channel.pipeline().addLast(tls.get().newHandler(channel.alloc()));
               certificates.watchClientConnection(channel);

@@ -34,6 +34,7 @@ final class OpenFile implements Closeable {
   private @Nullable FileChannel channel;
   private int operationCount;
   private boolean hasUnsyncedWrite;
+  private boolean wasOpened;
   private boolean isClosed;
 
   /** {@code openListener} runs after each opening of a descriptor. */
@@ -56,7 +57,7 @@ final class OpenFile implements Closeable {
       if (channel == null) {
         // A replacement after this check fails the verification that follows each sync.
         verifyPath();
-        channel = FileChannel.open(path, options);
+        channel = openChannel();
       }
       current = channel;
       operationCount++;
@@ -70,6 +71,25 @@ final class OpenFile implements Closeable {
       synchronized (this) {
         operationCount--;
       }
+    }
+  }
+
+  /**
+   * A failed read counts as damage, but a failed opening says nothing about the records. So it
+   * stops the node, whose next start has all its descriptors.
+   */
+  private FileChannel openChannel() throws IOException {
+    try {
+      FileChannel opened = FileChannel.open(path, options);
+      wasOpened = true;
+      return opened;
+    } catch (IOException e) {
+      if (wasOpened) {
+        throw new FileLostException(
+            "%s cannot be opened again (%s); check this node's limit of file descriptors"
+                .formatted(path, e));
+      }
+      throw e;
     }
   }
 

@@ -35,6 +35,7 @@ final class Acceptor extends ChannelInitializer<Channel> {
   private final Map<String, SendQueue> sendQueues = new ConcurrentHashMap<>();
 
   private final HandshakeFailures handshakeFailures = new HandshakeFailures();
+  private final ConnectionEvictor pendingHandshakes = new ConnectionEvictor();
   private volatile Set<String> peerIds;
   private volatile boolean acceptsAnyPeer;
 
@@ -85,6 +86,8 @@ final class Acceptor extends ChannelInitializer<Channel> {
 
   @Override
   protected void initChannel(Channel channel) {
+    pendingHandshakes.addConnection(channel);
+
     // Deferred, because SslHandler closes the channel before it reports the error.
     ChannelFutureListener failureListener =
         closed -> channel.eventLoop().execute(() -> recordHandshakeFailure(channel));
@@ -93,6 +96,7 @@ final class Acceptor extends ChannelInitializer<Channel> {
         channel,
         handshake -> {
           acceptPeer(channel, handshake);
+          pendingHandshakes.removeConnection(channel);
           channel.closeFuture().removeListener(failureListener);
         });
   }

@@ -6,12 +6,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.Closer;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.ecstream.config.HostPort;
 import io.ecstream.config.certificates.CertificateGenerator;
 import io.ecstream.config.certificates.IdentityFiles;
 import io.ecstream.server.runtime.Role;
 import io.ecstream.server.security.NodeCertificates;
+import io.ecstream.server.transport.ConnectionEvictor;
 import io.ecstream.server.transport.EventLoops;
 import io.ecstream.server.transport.LoopbackPorts;
 import io.ecstream.server.transport.SocketFixtures;
@@ -64,6 +66,22 @@ class MonitoringServerTest {
     isHealthy = false;
     assertThat(sendGet(client, "http", "/health").statusCode()).isEqualTo(503);
     assertThat(sendGet(client, "http", "/other").statusCode()).isEqualTo(404);
+  }
+
+  @Test
+  void closesTheOldestOfTooManyIdleConnectionsAndStillAnswers() throws Exception {
+    startServer(Runnable::run, null);
+    HostPort hostPort = HostPort.parse(address);
+    try (Closer closer = Closer.create()) {
+      Socket oldest = closer.register(new Socket(hostPort.host(), hostPort.port()));
+      for (int count = 0; count < ConnectionEvictor.MAX_CONNECTION_COUNT; count++) {
+        closer.register(new Socket(hostPort.host(), hostPort.port()));
+      }
+
+      oldest.setSoTimeout(60_000);
+      assertThat(oldest.getInputStream().read()).isEqualTo(-1);
+      assertThat(sendGet(client, "http", "/health").statusCode()).isEqualTo(200);
+    }
   }
 
   @Test

@@ -8,12 +8,15 @@ import io.ecstream.core.model.Challenger;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.OptimizerSettings;
 import io.ecstream.protocol.v1.ChangeResponse;
+import io.ecstream.protocol.v1.FinalizeUpgradeResponse;
 import io.ecstream.protocol.v1.UpdateJobRequest;
 import io.ecstream.server.runtime.ClusterVersion;
 import io.ecstream.server.runtime.Protobufs;
+import io.ecstream.server.sink.SinkRole;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.Proposal;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,6 +46,30 @@ final class UnfinalizedClusterTest {
     assertThat(updateJob(1, job.withChallengers(List.of(challenger))).toString())
         .contains("INVALID_ARGUMENT", "finalize-upgrade");
     assertThat(updateJob(2, job)).isInstanceOf(ChangeResponse.class);
+  }
+
+  @Test
+  void refusesToFinalizeUntilItsSinkReachesEnoughProcessors() {
+    cluster.network.closeBlockedConnections();
+    Runnable heal =
+        cluster.network.addPartition(
+            (senderId, receiverId) ->
+                senderId.equals("sink-0") && receiverId.startsWith("processor"));
+
+    assertThat(finalizeUpgrade().toString()).contains("OUT_OF_RANGE", "not connected to sink-0");
+    assertThat(cluster.history.getState().getClusterVersion()).isEqualTo(ClusterVersion.V5);
+
+    heal.run();
+    assertThat(finalizeUpgrade()).isInstanceOf(FinalizeUpgradeResponse.class);
+  }
+
+  private Object finalizeUpgrade() {
+    List<Object> outcomes = new ArrayList<>();
+    ClientCall<FinalizeUpgradeResponse> call =
+        new ClientCall<>(cluster, cluster.getNode("sink-0"), outcomes::add, outcomes::add);
+    call.sendToServer(SinkRole.class, role -> role.getUpgradeRequests().finalizeUpgrade(call));
+    cluster.scheduler.runFor(Duration.ofSeconds(5));
+    return outcomes.getFirst();
   }
 
   /** Returns the response or the error. */

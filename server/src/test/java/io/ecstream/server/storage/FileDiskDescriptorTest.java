@@ -6,10 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.ecstream.files.FileLostException;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,6 +48,22 @@ class FileDiskDescriptorTest {
 
       assertThatThrownBy(() -> disk.read("file-0", 0, 1)).isInstanceOf(FileLostException.class);
       assertThatThrownBy(() -> disk.verifyFiles(null)).isInstanceOf(FileLostException.class);
+    }
+  }
+
+  @Test
+  void aFailureToOpenAFileAgainIsNotReportedAsAFailedRead() throws IOException {
+    Set<OpenOption> options = new HashSet<>(Set.of(StandardOpenOption.WRITE));
+    try (OpenFile file =
+        new OpenFile(Files.createFile(directory.resolve("file")), options, _ -> {})) {
+      assertThat(file.useChannel(FileChannel::size)).isZero();
+      assertThat(file.tryCloseChannel()).isTrue();
+      // Like the lack of a descriptor, this fails the opening of an intact file.
+      options.add(StandardOpenOption.CREATE_NEW);
+
+      assertThatThrownBy(() -> file.useChannel(FileChannel::size))
+          .isInstanceOf(FileLostException.class)
+          .hasMessageContaining("cannot be opened again");
     }
   }
 
