@@ -83,6 +83,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [An overload leaves the subscriber behind (partly fixed)](lagging-subscriber.md)
 - [A client beyond a limit is refused when it opens](client-limits.md)
 - [Bounding the metadata, and deleting producer ids](metadata-limits.md)
+- [One account of a node's memory](memory-account.md)
 
 ## Consensus and storage
 

@@ -103,6 +103,8 @@ class ApiServerTest {
             "test",
             certificates,
             new SimpleMeterRegistry(),
+            MemoryAccount.createForProcess(),
+            Runnable::run,
             List.of(createEchoService(service)));
     IdentityFiles files = IdentityFiles.locate(directory, "client");
     ManagedChannel channel =
