@@ -35,9 +35,20 @@ Slow links to three peers, and 10,000 connections beside a flood, did not crash 
 - The first version charged the table of the job of the sink's checkpoint. The simulation showed that a sink with an empty disk no longer has that job.
 - After the first version, a restarted sink still ran out of heap. The guess was the tables that it loads. A heap dump showed 52,621 cancelled calls.
 
+## Several limits at once
+
+Code 2+1, heaps of 384 MiB, 40 hashed columns with `hash_bits: 21`, micro-batches of 3,800 events, and a full backlog of 512 MiB. There were 9,700 producers with their own connections, 20 flooding ones, 23 unfiltered and 2,000 filtered subscribers that had stopped reading,
+and three clients that kept importing and exporting. The processors were paused, one source had 20 Mbit/s, and one sink was killed and restarted. Other work saturated the cores.
+
+| Build | Result |
+| --- | --- |
+| Without the account, and with fewer clients | The surviving sink ran out of heap |
+| First version | The restarted sink ran out of heap in 2 of 2 runs with thousands of connections |
+| With the calls' release on the role thread | No node exited, at most 204 MiB were live, and the 2.5 million events of the flood arrived once and in order. One run |
+
 ## What it does not cover
 
 - The charges are estimates, and bytes that several queues share count several times.
-- Direct memory has its own bounds, of up to 0.7 of the heap on a sink. The launcher reserves 320 MiB beside any heap; a sink of 384 MiB reached 337.
+- Direct memory has its own bounds, of up to 0.7 of the heap on a sink. The launcher reserves 320 MiB beside any heap; a sink of 384 MiB reached 377.
 - Queues of a few MiB, the metadata's tables of up to 8 MiB each, and a snapshot of the metadata while it arrives are not charged.
 - A processor's and a controller's account has only the transport's queues.
