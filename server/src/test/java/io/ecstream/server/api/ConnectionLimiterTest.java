@@ -3,6 +3,7 @@ package io.ecstream.server.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
+import io.ecstream.server.runtime.MemoryAccount;
 import io.ecstream.server.transport.EventLoops;
 import io.ecstream.testing.ExpectedFailure;
 import io.netty.channel.Channel;
@@ -30,7 +31,10 @@ class ConnectionLimiterTest {
     CompletableFuture<Void> pause = new CompletableFuture<>();
     CompletableFuture<Void> resumption = new CompletableFuture<>();
     AcceptCounter counter = new AcceptCounter();
-    ServerChannel listener = new ConnectionLimiter().createListener();
+    ServerChannel listener =
+        new ConnectionLimiter(
+                MemoryAccount.createForProcess(), /* reservedIndexBytes= */ 0, Runnable::run)
+            .createListener();
     listener.pipeline().addLast(counter);
     try (Closer sockets = Closer.create()) {
       group.register(listener).sync();
