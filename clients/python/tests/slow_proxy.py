@@ -15,7 +15,7 @@ def start_slow_proxy(address: str, bytes_per_second: float) -> Iterator[str]:
 
     def forward_bytes(source: socket.socket, target: socket.socket) -> None:
         with suppress(OSError):
-            while data := source.recv(4096):
+            while data := source.recv(int(bytes_per_second / 20)):
                 time.sleep(len(data) / bytes_per_second)
                 target.sendall(data)
         with suppress(OSError):
@@ -25,7 +25,11 @@ def start_slow_proxy(address: str, bytes_per_second: float) -> Iterator[str]:
         with suppress(OSError):
             while True:
                 sockets.append(client := listener.accept()[0])
-                sockets.append(node := socket.create_connection((host, int(port))))
+                sockets.append(node := socket.socket())
+                # With loopback's buffers, the answer to a ping would wait behind megabytes.
+                node.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 128 << 10)
+                node.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1400)
+                node.connect((host, int(port)))
                 executor.submit(forward_bytes, client, node)
                 executor.submit(forward_bytes, node, client)
 
