@@ -210,10 +210,11 @@ Three alternating runs on an idle 32-core machine with ext4, at 8d5be63c for the
 | 8 sources | 205fe471 | 4.6; 5.9; 6.0 | 4.3; 4.2; 5.3 | 4.7; 6.2; 6.7 | 549; 605; 449 | 777; 330; 298 |
 | | New | **5.5; 5.5; 5.3** | 5.4; 5.1; 5.7 | 6.2; 6.1; 6.4 | 377; 380; 343 | 272; 292; 277 |
 
-**Two regressions are open.** With 2 sources, a flood's start delays a quiet producer over twice as long. With 8, the output at 6 million is a tenth lower, for a reason that was not examined.
+**One regression is open.** With 2 sources, a flood's start delays a quiet producer over twice as long, [because of the steady credit](bugs/latency/flood-takes-steady-credit.md).
+With 8, the lower output at 6 million [did not reproduce](bugs/latency/eight-sources-near-capacity.md).
 
 **Failed attempt** at the first: discarding the steady rate at any throttling, within 100 ms (`experiments/two-sources/discard-at-throttling.patch`). It gave 634, 530 and 463, against 541, 416 and 474 without it.
-So the flood probably takes the steady credit before any request is throttled. Early dispatch with two sources was not ruled out as a second cause.
+So the flood probably takes the steady credit before any request is throttled.
 
 | Figure, with 100 processors | 205fe471 | New |
 | --- | --- | --- |
@@ -222,7 +223,7 @@ So the flood probably takes the steady credit before any request is throttled. E
 | Median / p99.9 at 1.5 million/s | 17/29; 15/25; 16/27 | 15/24; 15/26; 15/25 |
 | At 6 million/s | 31/63; 31/60; 31/64 | 30/80; 30/60; 30/60 |
 
-The medians of the CPU time are 8% and 4.5% higher. The processors need a fifth to a quarter more, since early dispatch wakes them three times for a run.
+The medians of the CPU time are 8% and 4.5% higher. The processors need a fifth to a quarter more, since early dispatch [wakes them three times for a run](bugs/latency/early-dispatch-cpu-time.md).
 
 | Stopped nodes and their share of the time, at 1.5 million/s | 205fe471: median / p99.9 | New |
 | --- | --- | --- |

@@ -8,8 +8,9 @@ import static io.ecstream.server.runtime.Timeouts.SCORING_OUTAGE_TIMEOUT_NANOS;
  * otherwise lower the admitted rate, and the requests that wait meanwhile would become a backlog
  * (journal/two-sources.md).
  *
- * <p>A flood gains nothing from this, because it is admitted faster than the steady rate. If the
- * capacity falls below that rate, the credit reaches one of its bounds, and the rate is discarded.
+ * <p>If the capacity falls below that rate, the credit reaches one of its bounds, and the rate is
+ * discarded. Until then it also admits a flood, which delays quiet producers
+ * (journal/bugs/latency/flood-takes-steady-credit.md).
  */
 final class SteadyCredit {
   private static final double RATE_TIME_CONSTANT_NANOS = 500e6;
