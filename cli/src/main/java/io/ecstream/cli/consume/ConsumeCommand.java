@@ -51,6 +51,9 @@ public final class ConsumeCommand implements Callable<Integer> {
       description = "Add the column served_prediction, which repeats that of each event.")
   private boolean writesServedPredictions;
 
+  /** Stays open after a failed run, until its hidden file is finished. */
+  final StopSignal stopSignal = new StopSignal();
+
   private final Duration callTimeout;
 
   public ConsumeCommand() {
@@ -68,7 +71,8 @@ public final class ConsumeCommand implements Callable<Integer> {
       announceUncommittedPipe();
     }
     ClientConfig config = ClientConfigs.create(configOption.readConfig()).withTimeout(callTimeout);
-    try (ProgressReporter progress = new ProgressReporter(getErrors(), "results written")) {
+    try (stopSignal;
+        ProgressReporter progress = new ProgressReporter(getErrors(), "results written")) {
       WaitReasons waits = new WaitReasons(config);
       progress.setWaitReasonSupplier(waits::findReason);
       copyOrFinishOutput(config, progress, waits);
@@ -173,8 +177,8 @@ public final class ConsumeCommand implements Callable<Integer> {
           isUncommittedPipe()
               ? new UncommittedOutput(stream)
               : pipe == null ? new StreamOutput(stream) : new PipeOutput(stream, pipe);
-      try (Reader reader = client.openReader();
-          StopSignal stopSignal = new StopSignal()) {
+      try (Reader reader = client.openReader()) {
+        stopSignal.installHook();
         long position = reader.subscription().getPosition();
         try {
           output.writeRows(
@@ -182,7 +186,7 @@ public final class ConsumeCommand implements Callable<Integer> {
         } catch (ClosedPipeException e) {
           throw e.describePosition(position);
         }
-        copyResults(reader, output, stopSignal);
+        copyResults(reader, output);
       }
     }
 
@@ -197,10 +201,11 @@ public final class ConsumeCommand implements Callable<Integer> {
           }
           state.clearRows(client.commitFirstOffset(firstOffset, state));
         }
-        try (Reader reader = client.openReader(state);
-            StopSignal stopSignal = new StopSignal();
-            ResultFile file = ResultFile.open(state, reader.subscription(), getFormat())) {
-          copyResults(reader, file, stopSignal);
+        try (Reader reader = client.openReader(state)) {
+          stopSignal.installHook();
+          try (ResultFile file = ResultFile.open(state, reader.subscription(), getFormat())) {
+            copyResults(reader, file);
+          }
         }
       }
     }
@@ -220,10 +225,10 @@ public final class ConsumeCommand implements Callable<Integer> {
           directory.finishFileBelow(
               isUnverifiable ? lastCommit : Math.min(firstOffset, lastCommit), lastCommit);
         }
-        try (Reader reader = client.openReader(state);
-            StopSignal stopSignal = new StopSignal()) {
+        try (Reader reader = client.openReader(state)) {
+          stopSignal.installHook();
           directory.continueSubscription(reader.subscription());
-          copyResults(reader, directory, stopSignal);
+          copyResults(reader, directory);
         }
         if (directory.hasUnfinishedFile()) {
           getErrors()
@@ -234,7 +239,7 @@ public final class ConsumeCommand implements Callable<Integer> {
       }
     }
 
-    private void copyResults(Reader reader, ResultOutput output, StopSignal stopSignal)
+    private void copyResults(Reader reader, ResultOutput output)
         throws IOException, InterruptedException {
       Subscription subscription = reader.subscription();
       if (subscription.getPosition() > 0) {

@@ -132,7 +132,10 @@ final class ResultDirectory implements ResultOutput, Closeable {
     return state.getCommittedOffset();
   }
 
-  /** Verifies that the position of {@code current} follows the directory's rows. Call this once. */
+  /**
+   * Verifies that the position of {@code current} follows the directory's rows. If it is beyond
+   * them, no run can continue the hidden file, which is finished first. Call this once.
+   */
   void continueSubscription(Subscription current) throws IOException {
     subscription = current;
     long position = ResultFile.getCommittedOffset(current);
@@ -140,15 +143,29 @@ final class ResultDirectory implements ResultOutput, Closeable {
       state.clearRows(position);
     }
     state.verifyNotRestored(current.getName(), position);
-    long endOffset = state.getCommittedOffset();
-    if (position > endOffset && !state.hasRows()) {
-      throw new IllegalArgumentException(
-          "%1$s has received the results below offset %2$d, but another reader has advanced subscription '%3$s' to offset %4$d. To continue without the results between them, pass --first-offset %4$d"
-              .formatted(state.paths.getDirectory(), endOffset, current.getName(), position));
-    }
+    long recordedOffset = state.getCommittedOffset();
     if (state.hasRows()) {
-      file = ResultFile.open(state, current, format);
-      firstRowNanos = System.nanoTime();
+      try {
+        file = ResultFile.open(state, current, format);
+        firstRowNanos = System.nanoTime();
+      } catch (AdvancedSubscriptionException e) {
+        syncHiddenFile();
+        finishFileBelow(e.endOffset);
+      }
+    }
+    long endOffset = state.getCommittedOffset();
+    if (position > endOffset && file == null) {
+      throw new IllegalArgumentException(
+          "%1$s has received the results below offset %2$d, but another reader has advanced subscription '%3$s' to offset %4$d. %5$sTo continue without the results between them, pass --first-offset %4$d"
+              .formatted(
+                  state.paths.getDirectory(),
+                  endOffset,
+                  current.getName(),
+                  position,
+                  endOffset > recordedOffset
+                      ? "That reader can have repeated the rows from offset %d on. "
+                          .formatted(recordedOffset)
+                      : ""));
     }
   }
 

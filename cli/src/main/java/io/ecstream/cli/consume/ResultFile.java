@@ -245,9 +245,13 @@ final class ResultFile implements ResultOutput, Closeable {
       throw saveRecentRows();
     }
     if (lacksCommittedRows || layout.firstOffset() > Math.max(position, gapEndOffset)) {
-      throw createMismatchException(
-          "it holds offsets %d to %d, but the subscription continues at offset %d"
-              .formatted(layout.firstOffset(), layout.nextOffset() - 1, position));
+      String message =
+          describeMismatch(
+              "it holds offsets %d to %d, but the subscription continues at offset %d"
+                  .formatted(layout.firstOffset(), layout.nextOffset() - 1, position));
+      throw lacksCommittedRows && layout.hasRows()
+          ? new AdvancedSubscriptionException(message, layout.nextOffset())
+          : new IllegalArgumentException(message);
     }
     long resultCount = subscription.getPosition() + subscription.getLag();
     if (layout.nextOffset() > resultCount) {
@@ -308,16 +312,19 @@ final class ResultFile implements ResultOutput, Closeable {
   }
 
   private IllegalArgumentException createMismatchException(String reason) {
+    return new IllegalArgumentException(describeMismatch(reason));
+  }
+
+  private String describeMismatch(String reason) {
     String remedy =
         state.paths.isInDirectory()
             ? "To finish it with its rows below offset %1$d, and continue there, pass --first-offset %1$d"
             : "Name a new file with --output, or the subscription that wrote this one with --subscription. After a restore from a backup, remove its rows from offset %d on instead";
-    return new IllegalArgumentException(
-        "%s does not fit subscription '%s': %s. %s"
-            .formatted(
-                state.paths.file(),
-                subscription.getName(),
-                reason,
-                remedy.formatted(getCommittedOffset(subscription))));
+    return "%s does not fit subscription '%s': %s. %s"
+        .formatted(
+            state.paths.file(),
+            subscription.getName(),
+            reason,
+            remedy.formatted(getCommittedOffset(subscription)));
   }
 }

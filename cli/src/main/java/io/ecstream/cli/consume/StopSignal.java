@@ -13,8 +13,13 @@ final class StopSignal implements AutoCloseable {
   private final Thread hook = new Thread(this::awaitClose, "consume-stop");
   private volatile boolean isReceived;
 
-  StopSignal() {
+  /** Until this call, a signal ends the process at once. */
+  void installHook() {
     Runtime.getRuntime().addShutdownHook(hook);
+  }
+
+  boolean isClosed() {
+    return closeLatch.getCount() == 0;
   }
 
   boolean isReceived() {

@@ -36,6 +36,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
@@ -426,6 +427,67 @@ class ConsumeCommandTest {
 
     assertOffsets(readFinishedRows(output).stream(), firstOffset, firstOffset + ROW_COUNT);
     assertThat(OutputPaths.forDirectory(output).file()).doesNotExist();
+  }
+
+  /** After SIGTERM, the process ends as soon as the stop signal is closed. */
+  @Test
+  void finishesTheHiddenFileOfAFencedRunBeforeASignalCanEndIt() throws Exception {
+    String name = "stopped-fenced";
+    runSuccessfully("subscription", "create", config, "--at-end", "--shards=1", name);
+    Path output = directory.resolve("output");
+    ConsumeCommand command = new ConsumeCommand();
+    List<Boolean> closedStates = new CopyOnWriteArrayList<>();
+    CommandLine commandLine = new CommandLine(command);
+    commandLine.setErr(
+        new PrintWriter(Writer.nullWriter()) {
+          @Override
+          public void println(String line) {
+            if (line.startsWith("The finished files")) {
+              closedStates.add(command.stopSignal.isClosed());
+            }
+          }
+        });
+    commandLine.parseArgs(
+        config,
+        "--subscription=" + name,
+        "--shard=0",
+        "--output-directory=" + output,
+        "--rotate-interval=1h");
+    FutureTask<Integer> run = new FutureTask<>(command);
+    Thread.ofPlatform().daemon().start(run);
+    produceEvents();
+    await().atMost(TIMEOUT).until(() -> cluster.getPosition(name) == firstOffset + ROW_COUNT);
+
+    Subscriber.openShard(createClientConfig(), name, 0).close();
+
+    assertThatThrownBy(run::get).hasCauseInstanceOf(IOException.class);
+    assertThat(closedStates).containsExactly(false);
+    assertOffsets(readFinishedRows(output).stream(), firstOffset, firstOffset + ROW_COUNT);
+  }
+
+  @Test
+  void finishesTheHiddenFileOfAKilledRunAfterAnotherReaderHasPassedItsEnd() throws Exception {
+    String name = "killed-passed";
+    runSuccessfully("subscription", "create", config, "--at-end", "--shards=1", name);
+    Path output = directory.resolve("output");
+    writeUncommittedRows(output, name, 0);
+    produceEvents();
+    consumeShard(name);
+    List<Object> arguments =
+        new ArrayList<>(
+            List.of(
+                "consume",
+                config,
+                "--subscription=" + name,
+                "--shard=0",
+                "--until-end",
+                "--output-directory=" + output));
+
+    assertThat(runForFailure(arguments.toArray())).contains("can have repeated");
+
+    assertOffsets(readFinishedRows(output).stream(), firstOffset, firstOffset + 2 * ROW_COUNT);
+    arguments.add("--first-offset=" + (firstOffset + 3 * ROW_COUNT));
+    runSuccessfully(arguments.toArray());
   }
 
   @Test
