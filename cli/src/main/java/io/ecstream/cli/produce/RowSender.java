@@ -15,6 +15,7 @@ import io.ecstream.protocol.v1.EventColumns;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -25,6 +26,9 @@ final class RowSender {
   private record Request(EventColumns events, ByteString cursor) {}
 
   private record PackedRequest(Request content, PreparedRequest prepared) {}
+
+  /** In effect no limit, like the wait for an acknowledgement. */
+  private static final Duration CLOSE_TIMEOUT = Duration.ofDays(10 * 365);
 
   private final Producer producer;
   private final InputPosition position;
@@ -117,8 +121,8 @@ final class RowSender {
       cursor = position.createCursor(token, epochStarts);
       producer.commitCursor(cursor.encodeCursor(sequence));
     }
-    // This throws if a restore has discarded acknowledged events.
-    producer.close();
+    // This waits through an outage, and throws if a restore has discarded acknowledged events.
+    producer.close(CLOSE_TIMEOUT);
     keyCheck.finishRun(cursor.progress());
   }
 
