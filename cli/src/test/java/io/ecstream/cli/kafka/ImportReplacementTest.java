@@ -170,20 +170,24 @@ class ImportReplacementTest extends ImportLossFixture {
     sendEvent(0, 0);
     deleteRecords(inputTopic, 0, 1);
     runSuccessfully(listImportArguments("--until-end"));
-    broker.shutDown();
-    Path segment = findSegmentFile(inputTopic, "log");
-    try (Stream<Path> files = Files.list(segment.getParent())) {
-      for (Path file : files.filter(path -> !path.endsWith("partition.metadata")).toList()) {
-        Files.delete(file);
-      }
-    }
-    Files.write(segment, otherBytes);
-    Files.delete(directory.resolve("data", "log-start-offset-checkpoint"));
-    broker = broker.restart();
-    waitForPartitions(inputTopic);
+    restartWithUndeletedLog(otherBytes);
 
     assertThat(runForFailure(listImportArguments("--until-end")))
         .contains("Kafka replaced records below offset 1");
+  }
+
+  /** A broker that is killed before it stores the new start of a log has the same files. */
+  @Test
+  @ExpectedFailure("the log equals a restored one that has an unread record below the start offset")
+  void continuesIfADeletedRecordBelowItsStartOffsetReturns() throws Exception {
+    sendEvent(0, 0);
+    byte[] originalBytes = Files.readAllBytes(findSegmentFile(inputTopic, "log"));
+    deleteRecords(inputTopic, 0, 1);
+    runSuccessfully(listImportArguments("--until-end"));
+    restartWithUndeletedLog(originalBytes);
+    sendEvent(0, 1);
+
+    runSuccessfully(listImportArguments("--until-end"));
   }
 
   /** Event 2 has an offset that the import has passed, and event 3 was at the compared offset. */
@@ -218,6 +222,20 @@ class ImportReplacementTest extends ImportLossFixture {
     deleteRecords(inputTopic, 0, 1);
 
     assertThat(runForFailure(listImportArguments("--until-end"))).contains("--skip-deleted");
+  }
+
+  private void restartWithUndeletedLog(byte[] logBytes) throws Exception {
+    broker.shutDown();
+    Path segment = findSegmentFile(inputTopic, "log");
+    try (Stream<Path> files = Files.list(segment.getParent())) {
+      for (Path file : files.filter(path -> !path.endsWith("partition.metadata")).toList()) {
+        Files.delete(file);
+      }
+    }
+    Files.write(segment, logBytes);
+    Files.delete(directory.resolve("data", "log-start-offset-checkpoint"));
+    broker = broker.restart();
+    waitForPartitions(inputTopic);
   }
 
   /** Returns a segment of the first leader epoch. */
