@@ -194,6 +194,13 @@ public final class CsvRow {
     return start == end ? 0 : hash;
   }
 
+  /** Returns whether {@code column} reads a number such as 1,250 with {@code symbol} as 1250. */
+  boolean isGroupingSymbol(int column, char symbol) {
+    NumberParser parser = numberParsers[column];
+    DecimalMark mark = parser.mark();
+    return parser.allowsGroupedIntegers() && mark != null && mark.groupingSymbol == symbol;
+  }
+
   boolean isFieldBlank(int column) {
     return skipLeadingSpace(text, boundaries[column], boundaries[column + 1])
         == boundaries[column + 1];

@@ -2,6 +2,7 @@ package io.ecstream.cli.csv;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.hash.Hashing;
+import io.ecstream.cli.csv.RowIdentity.AmbiguousNumber;
 import io.ecstream.cli.csv.RowIdentity.KeyFields;
 import io.ecstream.config.fields.FieldValues;
 import io.ecstream.core.model.LabelValues;
@@ -47,8 +48,14 @@ public final class RowIdentityParser {
 
   public RowIdentity parseRow(CsvRow row) {
     long[] hashes = comparedColumns.length == 0 ? NO_HASHES : new long[comparedColumns.length];
+    List<AmbiguousNumber> ambiguousNumbers = List.of();
     for (int index = 0; index < hashes.length; index++) {
-      hashes[index] = hashValue(row, comparedColumns[index]);
+      String text = SPACE.trimFrom(row.getText(comparedColumns[index]));
+      hashes[index] = hashValue(text);
+      if (DecimalMark.isAmbiguous(text)) {
+        ambiguousNumbers = ambiguousNumbers.isEmpty() ? new ArrayList<>() : ambiguousNumbers;
+        ambiguousNumbers.add(parseAmbiguousNumber(row, index, text));
+      }
     }
     long[] textHashes = textColumns.length == 0 ? NO_HASHES : new long[textColumns.length];
     for (int index = 0; index < textHashes.length; index++) {
@@ -57,7 +64,14 @@ public final class RowIdentityParser {
     List<KeyFields> keys =
         otherLayouts.isEmpty() ? List.of() : new ArrayList<>(otherLayouts.size());
     otherLayouts.forEach(layout -> keys.add(parseKey(row, layout)));
-    return new RowIdentity(row.getLine(), hashes, textHashes, keys);
+    return new RowIdentity(row.getLine(), hashes, ambiguousNumbers, textHashes, keys);
+  }
+
+  private AmbiguousNumber parseAmbiguousNumber(CsvRow row, int index, String text) {
+    char separator = text.charAt(text.length() - ".000".length());
+    double groupedValue = Integer.parseInt(CharMatcher.is(separator).removeFrom(text));
+    boolean isGrouped = row.isGroupingSymbol(comparedColumns[index], separator);
+    return new AmbiguousNumber(index, separator, hashNumber(groupedValue), isGrouped);
   }
 
   private KeyFields parseKey(CsvRow row, EventLayout layout) {
@@ -98,15 +112,13 @@ public final class RowIdentityParser {
    * Cursors store this hash. It ignores a number's format, and a text's case, Unicode composition
    * and kind of line break.
    */
-  private static long hashValue(CsvRow row, int column) {
-    String text = SPACE.trimFrom(row.getText(column));
-    Double number = findNumber(row, column, text);
+  private static long hashValue(String text) {
+    Double number = findNumber(text);
     if (number != null && number.isNaN()) {
       return 0;
     }
     if (number != null && (Math.abs(number) < MIN_INEXACT_INTEGER || !DIGIT.matchesAllOf(text))) {
-      // The sum converts -0.0 to 0.0.
-      return Hashing.murmur3_128().hashLong(Double.doubleToLongBits(number + 0.0)).asLong() | 1;
+      return hashNumber(number);
     }
     String normalized =
         Normalizer.normalize(text.toLowerCase(Locale.ROOT), Normalizer.Form.NFC)
@@ -115,21 +127,17 @@ public final class RowIdentityParser {
     return Hashing.murmur3_128().hashUnencodedChars(normalized).asLong() | 1;
   }
 
-  /**
-   * The file's decimal mark decides only an ambiguous number, since appended rows can change it.
-   */
-  private static @Nullable Double findNumber(CsvRow row, int column, String text) {
+  private static long hashNumber(double number) {
+    // The sum converts -0.0 to 0.0.
+    return Hashing.murmur3_128().hashLong(Double.doubleToLongBits(number + 0.0)).asLong() | 1;
+  }
+
+  /** Ignores the file's decimal mark, since appended rows can change it. */
+  private static @Nullable Double findNumber(String text) {
     if (!DIGIT.matchesAnyOf(text) || !NUMBER_CHARACTERS.matchesAllOf(text) || hasInnerMinus(text)) {
       return FieldValues.parseWord(text);
     }
     NumberParser parser = text.contains(",") ? COMMA_PARSER : POINT_PARSER;
-    if (text.length() > 4 && DecimalMark.isAmbiguous(text)) {
-      try {
-        return row.parseNumber(column);
-      } catch (InvalidNumberException _) {
-        // The separator counts as a decimal mark.
-      }
-    }
     Double number = parseNumber(parser, text);
     return number != null ? number : parseNumber(NumberParser.UNKNOWN_MARK, text);
   }

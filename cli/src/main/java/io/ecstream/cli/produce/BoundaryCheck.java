@@ -83,7 +83,7 @@ final class BoundaryCheck {
   /** Returns the inputs without keys whose rows may have had the id column of {@code layout}. */
   private List<String> listUnkeyedInputs(InputLayout layout) throws InterruptedException {
     List<String> inputIds = new ArrayList<>();
-    if (layout.hasLayoutWithoutIds()) {
+    if (layout.hasNamedIdColumn()) {
       BoundaryPages.fetchUnkeyedPages(registry)
           .getBoundariesByProducer()
           .forEach(

@@ -35,14 +35,12 @@ final class BoundaryPages {
       @Nullable InputProgress finalProgress) {
     /** Returns the entry of an input without ids, which was read with {@code layout}. */
     static Boundaries createUnkeyed(InputLayout layout) {
-      return new Boundaries(0, layout.hashColumnNames(), layout.epochs.getFirst(), true, null);
+      return new Boundaries(0, 0, layout.epochs.getFirst(), true, null);
     }
 
-    /** For an unkeyed entry: whether a file with ids has the columns with which it was sent. */
+    /** For an unkeyed entry: whether a file has the feature columns with which it was sent. */
     boolean mayOverlap(InputLayout layout) {
-      return layout.getCurrentLayout().hasIdColumn()
-          && layout.lacksIdColumnUnder(firstHash)
-          && layout.epochs.contains((int) lastHash);
+      return layout.epochs.contains((int) lastHash);
     }
   }
 

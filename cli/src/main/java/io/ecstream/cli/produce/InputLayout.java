@@ -291,14 +291,16 @@ final class InputLayout {
     return String.join("\n", names.stream(), names.eventId(), names.label()).hashCode();
   }
 
-  boolean hasLayoutWithoutIds() {
-    return !inputLayouts.stream().allMatch(InputLayout::hasIdColumn);
-  }
-
-  /** Returns whether the input has no id column under the column names of {@code namesHash}. */
-  boolean lacksIdColumnUnder(long namesHash) {
-    return inputLayouts.stream()
-        .anyMatch(layout -> layout.hashColumnNames() == namesHash && !layout.hasIdColumn());
+  /**
+   * Returns whether the input's current id column has another name than the default one. An input
+   * without ids can then have had that column, before the job named it.
+   */
+  boolean hasNamedIdColumn() {
+    InputLayout current = getCurrentLayout();
+    return current.hasIdColumn()
+        && !JobDescriptions.getColumns(current.parsedJob)
+            .eventId()
+            .equals(InputColumns.DEFAULTS.eventId());
   }
 
   /** Returns whether the input has the feature columns that the hashes of {@code cursor} cover. */

@@ -42,7 +42,7 @@ final class InputPosition {
   private static final long MAX_READ_AHEAD_BYTES =
       Math.min(512 << 20, Runtime.getRuntime().maxMemory() / 8);
 
-  /** The approximate heap size of a {@link RowIdentity}, and of each of its keys. */
+  /** The approximate heap size of a {@link RowIdentity}, and of each element of its lists. */
   private static final long IDENTITY_BYTES = 160;
 
   /** Bounds the heap for a pipe, and the delay of the first of the requests that share a sync. */
@@ -272,7 +272,7 @@ final class InputPosition {
     return identities.stream()
         .mapToLong(
             row ->
-                IDENTITY_BYTES * (1 + row.otherKeys().size())
+                IDENTITY_BYTES * (1 + row.otherKeys().size() + row.ambiguousNumbers().size())
                     + (long) row.columnHashes().length * Long.BYTES)
         .sum();
   }

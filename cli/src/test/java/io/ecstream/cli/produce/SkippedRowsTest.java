@@ -169,6 +169,70 @@ class SkippedRowsTest {
   }
 
   @Test
+  void refusesAFileWithoutIdsWhoseUnusedColumnHasValuesInOnlyOneInput() throws IOException {
+    updateJob("g2", "");
+    runSuccessfully("produce", config, writeFile("g2,origin,day 315,NA,2027-01-01"));
+
+    assertThat(runForFailure("produce", config, writeFile("g2,origin,day 315,EU,2027-01-01")))
+        .contains("column 'origin'");
+    assertThat(runForFailure("produce", config, writeFile("g2,origin,day 315,NA,")))
+        .contains("column 'day'");
+    runForFailure("produce", config, writeFile("g2,region,day 315,EU,2027-01-01"));
+    runSuccessfully("produce", config, writeFile("g2,origin,day,, 315,,2027-01-01,,"));
+    assertThat(listIdsAndLabels()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure("the second file has the bytes of the first one, saved with two decimal places")
+  void refusesAFileWithoutIdsWhoseUnusedCodesAreEqualAsNumbers() throws IOException {
+    updateJob("g3", "");
+    runSuccessfully("produce", config, writeFile("g3,month 325,2027.1"));
+
+    runForFailure("produce", config, writeFile("g3,month 325,2027.10"));
+  }
+
+  @Test
+  void resumesAFileWithoutIdsWhoseAppendedRowShowsTheDecimalMark() throws IOException {
+    updateJob("g4", "");
+    String rows = "g4,price,rate 335,\"1,250\",1.250";
+    Path input = writeFile(rows);
+    runSuccessfully("produce", config, input);
+
+    runSuccessfully("produce", config, rewriteFile(input, rows + " 6.5,\"2,100\",2"));
+    runSuccessfully("produce", config, writeFile("g4,price,rate 335,1250,1.25 6.5,2100,2"));
+    runForFailure("produce", config, writeFile("g4,price,rate 335,1.25,1.25 6.5,2.1,2"));
+    assertThat(listIdsAndLabels()).hasSize(2);
+  }
+
+  @Test
+  void repeatsNoRowWithoutIdsAfterAnUpdateOfTheIdAndStreamColumns() throws IOException {
+    updateJob("g5", "stream: g5_depot");
+    Path input = writeFile("g5_depot,g5_box,g5 g5,G1,345 g5,G2,6");
+    runSuccessfully("produce", config, input);
+    updateJob("g5", "stream: g5_hub, event_id: g5_box");
+    Path laterInput = writeFile("g5_hub,g5_box,g5 g5,G2,6 g5,G3,7");
+
+    assertThat(runForFailure("produce", config, SKIP, laterInput))
+        .contains("before the job named an id column");
+    runSuccessfully("produce", config, input);
+    runSuccessfully("produce", config, SKIP, laterInput);
+    assertThat(listIdsAndLabels()).containsExactly("0:", "1:", "G3:");
+  }
+
+  @Test
+  @ExpectedFailure("the index has only the keys under the id column with which a row was sent")
+  void repeatsNoRowOfAFileThatLacksTheEarlierIdColumn() throws IOException {
+    updateJob("g6", "");
+    Path input = writeFile("event_id,g6_box,g6 361,G61,5 362,G62,6");
+    runSuccessfully("produce", config, input);
+    updateJob("g6", "event_id: g6_box");
+    runSuccessfully("produce", config, input);
+
+    runCommand("produce", config, SKIP, writeFile("g6_box,g6 G62,6 G63,7"));
+    assertThat(listIdsAndLabels()).doesNotContain("G62:");
+  }
+
+  @Test
   void skipsNoChangedRowWithoutIdsUnlessTheProducerIdIsNamed() throws IOException {
     updateJob("h", "");
     Path input = writeFile("h 405 6");
