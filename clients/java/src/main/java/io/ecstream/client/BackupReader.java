@@ -86,8 +86,8 @@ public final class BackupReader implements AutoCloseable {
                   BackupStateRequest.newBuilder().setToken(token).build());
     } catch (UnknownOutcomeException e) {
       throw new ClientException(
-          "no backup was taken: no sink scored the acknowledged events within %d s; check that the processors and sinks are running"
-              .formatted(scoringTimeout.toSeconds()));
+          "no backup was taken: no sink scored the acknowledged events and stored their model within %d s; check that the processors and sinks are running, and that the disks have space. The last error: %s"
+              .formatted(scoringTimeout.toSeconds(), e.getMessage()));
     }
     for (SinkPair pair : state.getSinkPairsList()) {
       cursors.add(new PairCursor(config, state, pair));

@@ -12,12 +12,14 @@ public final class SegmentFileWriter {
   private final Disk disk;
   private final LogLayout layout;
   private final RandomGenerator random;
+  private final int minFileBytes;
   private final List<ByteString> parts = new ArrayList<>();
   private long generation;
   private int position;
   private int fileCount;
 
-  private SegmentFileWriter(Disk disk, LogLayout layout, RandomGenerator random) {
+  private SegmentFileWriter(Disk disk, LogLayout layout, int minFileBytes, RandomGenerator random) {
+    this.minFileBytes = minFileBytes;
     this.disk = disk;
     this.layout = layout;
     this.random = random;
@@ -25,17 +27,19 @@ public final class SegmentFileWriter {
 
   public static SegmentFileWriter createForResults(Disk disk, RandomGenerator random)
       throws IOException {
-    return new SegmentFileWriter(disk, LogLayout.forResults(disk.getTotalBytes()), random);
+    return new SegmentFileWriter(disk, LogLayout.forResults(disk.getTotalBytes()), 0, random);
   }
 
   public static SegmentFileWriter createForHistory(Disk disk, RandomGenerator random)
       throws IOException {
-    return new SegmentFileWriter(disk, LogLayout.forHistory(disk.getTotalBytes()), random);
+    LogLayout layout = LogLayout.forHistory(disk.getTotalBytes());
+    // The log reuses this file, also on a full disk, where it could not grow.
+    return new SegmentFileWriter(disk, layout, layout.segmentBytes(), random);
   }
 
   public static SegmentFileWriter createForTables(Disk disk, RandomGenerator random)
       throws IOException {
-    return new SegmentFileWriter(disk, LogLayout.forTables(disk.getTotalBytes()), random);
+    return new SegmentFileWriter(disk, LogLayout.forTables(disk.getTotalBytes()), 0, random);
   }
 
   public void appendRecord(ByteString key, ByteString value) throws IOException {
@@ -58,6 +62,7 @@ public final class SegmentFileWriter {
       return;
     }
     String fileName = layout.formatFileName(fileCount++);
+    parts.add(ByteString.copyFrom(new byte[Math.max(0, minFileBytes - position)]));
     disk.createFile(fileName);
     disk.write(fileName, 0, parts);
     disk.syncFile(fileName);

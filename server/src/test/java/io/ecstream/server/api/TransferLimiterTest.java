@@ -23,6 +23,7 @@ import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -92,7 +93,11 @@ final class TransferLimiterTest {
   }
 
   private void assertImportIsRefused() {
-    assertThatThrownBy(() -> AdminGrpc.newBlockingStub(channel).importModel(IMPORT))
+    assertThatThrownBy(
+            () ->
+                AdminGrpc.newBlockingStub(channel)
+                    .withDeadlineAfter(Duration.ofMinutes(1))
+                    .importModel(IMPORT))
         .hasMessageContainingAll("RESOURCE_EXHAUSTED", "no room for the model");
     assertThat(imports).isEmpty();
   }
