@@ -34,6 +34,7 @@ Slow links to three peers, and 10,000 connections beside a flood, did not crash 
 
 - The first version charged the table of the job of the sink's checkpoint. The simulation showed that a sink with an empty disk no longer has that job.
 - After the first version, a restarted sink still ran out of heap. The guess was the tables that it loads. A heap dump showed 52,621 cancelled calls.
+- With challengers and large micro-batches, the upper bound of the training buffers left no room for any export on the smallest admitted heap. An independent model tester found that. The charge now always leaves room for one.
 
 ## Several limits at once
 

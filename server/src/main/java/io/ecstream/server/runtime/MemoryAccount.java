@@ -93,8 +93,12 @@ public final class MemoryAccount {
     return usedBytes.get();
   }
 
+  public long getCapacityBytes() {
+    return computeCapacityBytes(heapBytes);
+  }
+
   public boolean isFull() {
-    return usedBytes.get() >= computeCapacityBytes(heapBytes);
+    return usedBytes.get() >= getCapacityBytes();
   }
 
   /**

@@ -143,7 +143,9 @@ public final class TableLoader implements ModelLoader {
     environment
         .getMemory()
         .getBudget(MemoryUse.TABLES)
-        .setBytes(TableMemory.computeResidentBytes(learner) + cache.getByteCount());
+        .setBytes(
+            TableMemory.computeChargedBytes(learner, environment.getMemory())
+                + cache.getByteCount());
   }
 
   /** Adds a version to the cache if it can be read, and then runs {@code completion}. */

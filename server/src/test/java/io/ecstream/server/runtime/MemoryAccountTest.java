@@ -3,7 +3,9 @@ package io.ecstream.server.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.config.JobFile;
+import io.ecstream.core.model.Challenger;
 import io.ecstream.core.model.Learner;
+import io.ecstream.core.model.OptimizerSettings;
 import io.ecstream.server.admin.ModelTransfers;
 import io.ecstream.server.tables.TableMemory;
 import java.util.EnumSet;
@@ -47,17 +49,21 @@ final class MemoryAccountTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"384, 21", "640, 22", "768, 22"})
-  void anIdleSinkCanImportAndExportTheLargestTableThatItsHeapAdmits(long heapMib, int hashBits) {
+  @CsvSource({"384, 21, 0", "640, 22, 0", "768, 22, 0", "480, 21, 1", "960, 22, 1", "720, 21, 4"})
+  void anIdleSinkCanImportAndExportTheLargestTableThatItsHeapAdmits(
+      long heapMib, int hashBits, int challengerCount) {
+    List<Challenger> challengers =
+        IntStream.range(0, challengerCount)
+            .mapToObj(index -> new Challenger("c" + index, OptimizerSettings.DEFAULTS))
+            .toList();
+    Learner learner =
+        new Learner(createWidestLearner(hashBits).getJob().withChallengers(challengers));
     MemoryAccount account = new MemoryAccount(heapMib << 20);
     long weightCount = 1L << hashBits;
-    // The arrays, the training buffers, the earlier versions and one snapshot.
+    // With the earlier versions and one snapshot.
     account
         .getBudget(MemoryUse.TABLES)
-        .addBytes(
-            25 * weightCount
-                + createWidestLearner(hashBits).boundHashedGradientBytes()
-                + (32 << 20));
+        .addBytes(TableMemory.computeChargedBytes(learner, account) + (32 << 20) + 9 * weightCount);
     MemoryBudget transfers = account.getBudget(MemoryUse.MODEL_TRANSFERS);
     long importBytes = ModelTransfers.estimateImportBytes(2 * Double.BYTES * weightCount);
 
