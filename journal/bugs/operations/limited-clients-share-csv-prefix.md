@@ -7,3 +7,4 @@
 - **Rejected:** taking the first of several prefixes. A renewal with one more prefix could change the ids, and every file would be sent again. `produce` refuses that case.
 - **Test:** `LimitedCertificateTest`, `ProducerIdPrefixTest`.
 - **Cost:** `produce` does not detect an overlap with the inputs of another prefix. If its index has such an input, it exits 1, because it may not read that id.
+- **Open:** without that index, it repeats the file, as an independent model tester showed. A limited client may not read other ids, so only the full client could look for them.

@@ -7,5 +7,6 @@
 - **Fix:** `NumberConverters` refuses NaN for every option, and bounds the counts that size an allocation. `LoadOptions.toDuration` saturates at 1e9 s, and the join limits its threads. The errors of a load name its option.
 - **Test:** `OptionRangesTest`, `LoadOptionsTest`, `ThreadOptionTest` and `SubscriberSpecTest`.
 - **Failed attempts:** A range for `--threads`. The import works with any number, so it would have refused a working command.
+- **Regression:** the converter refused a space after a list's comma. An independent model tester found that.
 - **Cost:** `cluster init` generates at most 10,000 nodes of a role. A count of 0 exits with 2 instead of 1. A count within its range can still exceed a machine's memory or ports.
 - **What held:** The numeric fields of the gRPC requests at 1 and around 2^31, 2^32, 2^63 and 2^64, one at a time, and a `max_lag` of 2^63 - 1. Some refusals print an unsigned value as negative.

@@ -14,7 +14,7 @@ public final class NumberConverters {
 
   /** Converts every floating-point option. NaN would pass a check such as {@code value <= 0}. */
   static Double parseDouble(String text) {
-    Double value = Doubles.tryParse(text);
+    Double value = Doubles.tryParse(text.strip());
     if (value == null || value.isNaN()) {
       throw new TypeConversionException("expected a number, found '%s'".formatted(text));
     }

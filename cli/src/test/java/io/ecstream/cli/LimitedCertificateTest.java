@@ -30,6 +30,7 @@ import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.protocol.v1.ResultsGrpc;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.Subscription;
+import io.ecstream.testing.ExpectedFailure;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Grpc;
@@ -230,6 +231,29 @@ class LimitedCertificateTest {
                 input))
         .contains("does not permit the producer id 'ulm/csv-");
     runSuccessfully("produce", "--config", sharedFile, input);
+  }
+
+  @Test
+  @ExpectedFailure("produce looks for a sent input only under the prefix of its own certificate")
+  void theFullClientDoesNotRepeatAFileThatALimitedOneHasSent(@TempDir Path directory)
+      throws IOException {
+    Path input =
+        Files.writeString(directory.resolve("a.csv"), "stream,event_id,label,x,y\na,77,,7,7\n");
+    Path machine = directory.resolve("jena");
+    runSuccessfully(
+        "produce",
+        "--config",
+        prepareMachine(machine, "--producer-prefix=jena/"),
+        "--index-directory",
+        machine,
+        input);
+    Path configFile = cluster.getCluster().getConfigFile();
+
+    assertThat(
+            runSuccessfully(
+                    "produce", "--config", configFile, "--index-directory", directory, input)
+                .errors())
+        .contains("Nothing to send");
   }
 
   @Test

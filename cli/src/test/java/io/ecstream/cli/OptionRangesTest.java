@@ -1,13 +1,26 @@
 package io.ecstream.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
 
 /** Only parses, so a command whose value is accepted by mistake allocates nothing. */
 class OptionRangesTest {
+  @Test
+  void acceptsSpacesInAListOfNumbers() {
+    ParseResult result =
+        Main.createCommandLine().parseArgs("run", "events.csv", "--learning-rate", "0.01, 0.1");
+
+    assertThat(result.subcommand().matchedOption("--learning-rate").<List<Double>>getValue())
+        .containsExactly(0.01, 0.1);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "bench, --processors, 2147483640",
