@@ -35,6 +35,8 @@ Slow links to three peers, and 10,000 connections beside a flood, did not crash 
 - The first version charged the table of the job of the sink's checkpoint. The simulation showed that a sink with an empty disk no longer has that job.
 - After the first version, a restarted sink still ran out of heap. The guess was the tables that it loads. A heap dump showed 52,621 cancelled calls.
 - With challengers and large micro-batches, the upper bound of the training buffers left no room for any export on the smallest admitted heap. An independent model tester found that. The charge now always leaves room for one.
+- The clients' allowance first also closed connections. A job update with four challengers then shut everyone out of sinks with 3,000 subscribers, as that tester showed. Now only the heap's size closes connections, and 4,096 subscribers always fit.
+  With them, the upper bounds of the widest job add up to 96% of a heap of 384 MiB, where they had 85%.
 
 ## Several limits at once
 

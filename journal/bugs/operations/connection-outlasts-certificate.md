@@ -23,3 +23,5 @@ so the usual pauses were 50 to 190 ms and P5's 50 ms could not be judged. The au
 | Also, a Java client reads its files before it dials again, not after that has failed | 931 ms | 956 ms |
 
 A client can still lose two nodes at once, and then waits for a handshake. A producer with the old files committed its last event 36 to 41 s after the last step.
+- **Review:** an independent model tester saw `consume` blame the cluster when its own certificate expired. It now names the file (`WaitReasonsTest`).
+  Seen once and not fixed: if an intermediate is issued again with its key and no node's certificate changes, some connections between nodes are closed at its expiry instead of replaced. They reconnected, and no result was lost.

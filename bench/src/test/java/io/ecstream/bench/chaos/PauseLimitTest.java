@@ -34,7 +34,8 @@ class PauseLimitTest {
 
   /**
    * If noise spoils an interval with probability p, a trial is a counted miss with p(1-p)^2 and a
-   * success with 1-p. So noise alone gives this many misses first with a probability below 0.2^8.
+   * success with 1-p. So noise alone gives this many misses first with a probability below 0.2^8,
+   * if it affects the fault's interval no more than the others.
    */
   private static final int MAX_MISS_COUNT = 8;
 

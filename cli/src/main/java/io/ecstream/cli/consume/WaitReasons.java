@@ -46,7 +46,13 @@ final class WaitReasons {
       return "waiting for the output: its reader or its disk is not taking the rows";
     }
     ListSubscriptionsResponse listing;
-    try (AdminClient admin = new AdminClient(config)) {
+    AdminClient admin;
+    try {
+      admin = new AdminClient(config);
+    } catch (ClientException e) {
+      return "waiting for valid TLS files: " + e.getMessage();
+    }
+    try (admin) {
       listing = admin.listSubscriptions();
     } catch (ClientException e) {
       return "waiting for the cluster: no sink answers, or the controllers have no quorum; run 'ecstream cluster status'";

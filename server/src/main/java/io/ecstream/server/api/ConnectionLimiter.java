@@ -15,7 +15,6 @@ import io.netty.channel.ServerChannel;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,7 +41,11 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
 
   private final Executor roleExecutor;
   private final MemoryBudget budget;
-  private final LongSupplier allowanceBytes;
+  private final MemoryAccount memory;
+
+  /** Independent of the state, whose growth must not shut out failovers and the operator. */
+  private final long maxBytes;
+
   private final long descriptorLimit;
   private final int maxCount;
   private final AtomicInteger openCount = new AtomicInteger();
@@ -65,7 +68,8 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
       MemoryAccount memory, long reservedIndexBytes, Executor roleExecutor, long descriptorLimit) {
     this.roleExecutor = roleExecutor;
     budget = memory.getBudget(MemoryUse.CLIENTS);
-    allowanceBytes = () -> memory.computeClientAllowance(reservedIndexBytes);
+    this.memory = memory;
+    maxBytes = memory.getCapacityBytes() - reservedIndexBytes;
     this.descriptorLimit = descriptorLimit;
     long reservedCount = Math.min(RESERVED_DESCRIPTOR_COUNT, descriptorLimit / 2);
     maxCount = (int) Math.min(MAX_CONNECTION_COUNT, descriptorLimit - reservedCount);
@@ -82,7 +86,7 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object accepted) {
     Channel connection = (Channel) accepted;
-    boolean isHeapFull = budget.getUsedBytes() >= allowanceBytes.getAsLong();
+    boolean isHeapFull = budget.getUsedBytes() >= maxBytes;
     if (isHeapFull || openCount.get() >= maxCount) {
       if (!hasWarned) {
         LOGGER.warn(
@@ -110,7 +114,7 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
 
   /** Returns the status for the first call of a producer or subscriber. Thread-safe. */
   Status checkNewClient() {
-    if (budget.getUsedBytes() > allowanceBytes.getAsLong() * 2 / 3) {
+    if (budget.getUsedBytes() > Math.min(maxBytes * 2 / 3, memory.computeClientAllowance())) {
       return ClientLimits.createRefusal(describeHeapLimit());
     }
     return openCount.get() > getMaxCountAtOpening()

@@ -23,6 +23,8 @@ import io.ecstream.server.security.TlsMaterial;
 import io.ecstream.server.transport.EventLoops;
 import io.grpc.BindableService;
 import io.grpc.Server;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyServerBuilder;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -67,7 +69,14 @@ final class ApiServer {
   /** A field, because java.util.logging discards an unreferenced logger and its filter. */
   private static final Logger GRPC_LOGGER = Logger.getLogger("io.grpc.netty.NettyServerHandler");
 
+  private static final Logger STREAM_LOGGER = Logger.getLogger("io.grpc.netty.NettyServerStream");
+
   static {
+    // gRPC logs a stack trace whenever a limiter refuses a message that is arriving.
+    STREAM_LOGGER.setFilter(
+        record ->
+            !(record.getThrown() instanceof StatusRuntimeException exception
+                && exception.getStatus().getCode() == Status.Code.RESOURCE_EXHAUSTED));
     // gRPC logs a stack trace whenever a client disconnects while responses are queued.
     GRPC_LOGGER.setFilter(
         record ->

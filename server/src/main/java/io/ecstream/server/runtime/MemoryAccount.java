@@ -23,6 +23,9 @@ public final class MemoryAccount {
   /** The order, the result index and the clients each get at least this fraction of the heap. */
   private static final int MIN_ALLOWANCE_DIVISOR = 16;
 
+  /** For the 4,096 filtered subscribers that a sink takes with any heap and job. */
+  private static final long MIN_CLIENT_BYTES = 64 << 20;
+
   private final long heapBytes;
   private final long maxQueueBytes;
   private final AtomicLong usedBytes = new AtomicLong();
@@ -56,7 +59,9 @@ public final class MemoryAccount {
    */
   public static long computeOrderAllowance(long heapBytes, long stateBytes) {
     // The result index and the clients keep their minima.
-    return computeAllowance(heapBytes, stateBytes + 2 * heapBytes / MIN_ALLOWANCE_DIVISOR);
+    return computeAllowance(
+        heapBytes,
+        stateBytes + heapBytes / MIN_ALLOWANCE_DIVISOR + computeMinClientBytes(heapBytes));
   }
 
   /**
@@ -66,7 +71,7 @@ public final class MemoryAccount {
   public static long computeIndexAllowance(long heapBytes, long stateBytes) {
     return Math.min(
         heapBytes / Environment.RESULT_INDEX_HEAP_DIVISOR,
-        computeAllowance(heapBytes, stateBytes + heapBytes / MIN_ALLOWANCE_DIVISOR));
+        computeAllowance(heapBytes, stateBytes + computeMinClientBytes(heapBytes)));
   }
 
   /** A heap below the minimum is the user's choice for a small load, and refuses no more. */
@@ -102,13 +107,16 @@ public final class MemoryAccount {
   }
 
   /**
-   * Returns the bytes that clients may take. They stay for long, so they yield to the state and to
-   * {@code reservedIndexBytes} of result index, whereas the queues yield to them.
+   * Returns the bytes up to which new clients fit. They stay for long, so they yield to the state,
+   * whereas the queues yield to them.
    */
-  public long computeClientAllowance(long reservedIndexBytes) {
-    long stateBytes = sumUsedBytes(MemoryUse.METADATA, MemoryUse.TABLES);
-    long indexBytes = Math.max(reservedIndexBytes, sumUsedBytes(MemoryUse.RESULT_INDEX));
-    return computeAllowance(heapBytes, stateBytes + indexBytes);
+  public long computeClientAllowance() {
+    long stateBytes = sumUsedBytes(MemoryUse.METADATA, MemoryUse.TABLES, MemoryUse.RESULT_INDEX);
+    return Math.max(computeMinClientBytes(heapBytes), getCapacityBytes() - stateBytes);
+  }
+
+  private static long computeMinClientBytes(long heapBytes) {
+    return Math.max(MIN_CLIENT_BYTES, heapBytes / MIN_ALLOWANCE_DIVISOR);
   }
 
   private long sumUsedBytes(MemoryUse... uses) {

@@ -98,7 +98,7 @@ class ClientLimitsTest {
     MemoryBudget clients = memory.getBudget(MemoryUse.CLIENTS);
     ManagedChannel channel = openChannel();
     assertThat(openProducer(channel, NEW_PRODUCER).isOk()).isTrue();
-    long allowanceBytes = memory.computeClientAllowance(/* reservedIndexBytes= */ 0);
+    long allowanceBytes = memory.getCapacityBytes();
     clients.addBytes(allowanceBytes * 2 / 3);
 
     Status refusal = openProducer(channel, NEW_PRODUCER);
@@ -111,6 +111,18 @@ class ClientLimitsTest {
         .isEqualTo(Status.Code.UNAVAILABLE);
     channels.forEach(ManagedChannel::shutdownNow);
     await().until(() -> clients.getUsedBytes() == allowanceBytes * 2 / 3 + allowanceBytes / 3);
+  }
+
+  @Test
+  void aGrownStateRefusesOnlyNewClientsBeyondTheGuaranteedSubscribers() {
+    memory.getBudget(MemoryUse.TABLES).addBytes(memory.getCapacityBytes());
+    memory.getBudget(MemoryUse.CLIENTS).addBytes(4096 * (15 << 10));
+    assertThat(openProducer(openChannel(), NEW_PRODUCER).isOk()).isTrue();
+
+    memory.getBudget(MemoryUse.CLIENTS).addBytes(32 << 20);
+
+    assertThat(openProducer(openChannel(), NEW_PRODUCER)).matches(ClientLimits::isRefusal);
+    assertThat(openProducer(openChannel(), CURSOR_UPDATE).isOk()).isTrue();
   }
 
   @Test

@@ -19,6 +19,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Adds up the budgets of each role, with the widest job that a heap admits. */
 final class MemoryAccountTest {
+  /** The live heap of an idle source or sink. */
+  private static final long CODE_BYTES = 14 << 20;
+
   private static final long MAX_PRODUCER_BYTES = 20 << 20;
 
   /** 100,000 spans, 3 million micro-batches, 250,000 row ranges and 8 MiB of imports. */
@@ -103,7 +106,7 @@ final class MemoryAccountTest {
           }
         }
 
-        assertThat(account.getUsedBytes()).isBetween(heapBytes / 16, heapBytes * 9 / 10);
+        assertThat(account.getUsedBytes()).isBetween(heapBytes / 16, heapBytes - CODE_BYTES);
       }
     }
   }
@@ -125,9 +128,7 @@ final class MemoryAccountTest {
     account
         .getBudget(MemoryUse.RESULT_INDEX)
         .addBytes(MemoryAccount.computeIndexAllowance(heapBytes, account.getUsedBytes()));
-    account
-        .getBudget(MemoryUse.CLIENTS)
-        .addBytes(account.computeClientAllowance(/* reservedIndexBytes= */ 0));
+    account.getBudget(MemoryUse.CLIENTS).addBytes(account.computeClientAllowance());
   }
 
   /** One micro-batch of its 496 terms can select every weight. */
