@@ -38,6 +38,8 @@ Slow links to three peers, and 10,000 connections beside a flood, did not crash 
 - The clients' allowance first also closed connections. A job update with four challengers then shut everyone out of sinks with 3,000 subscribers, as that tester showed. Now only the heap's size closes connections, and 4,096 subscribers always fit.
   With them, the upper bounds of the widest job add up to 96% of a heap of 384 MiB, where they had 85%.
 
+With simulated heaps of 256 KiB, which leave most queues their reserves, no seed of `SimulationTest` lost or changed a result. Some ended early, at a refused export or at a failover of up to 1.6 s.
+
 ## Several limits at once
 
 Code 2+1, heaps of 384 MiB, 40 hashed columns with `hash_bits: 21`, micro-batches of 3,800 events, and a full backlog of 512 MiB. There were 9,700 producers with their own connections, 20 flooding ones, 23 unfiltered and 2,000 filtered subscribers that had stopped reading,

@@ -241,7 +241,11 @@ final class ResultFile implements ResultOutput, Closeable {
         layout.hasRows()
             ? layout.nextOffset() < position
             : state.hasRows() && state.getFirstOffset() < position;
-    if (lacksCommittedRows && state.hasRows() && expectedFileBytes < state.getEndBytes()) {
+    // A kill or a full disk can leave recorded rows unwritten, which no commit then includes.
+    if (lacksCommittedRows
+        && state.hasRows()
+        && expectedFileBytes
+            < (state.paths.isInDirectory() ? state.getSyncedBytes() : state.getEndBytes())) {
       throw saveRecentRows();
     }
     if (lacksCommittedRows || layout.firstOffset() > Math.max(position, gapEndOffset)) {

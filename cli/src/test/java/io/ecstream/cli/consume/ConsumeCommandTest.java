@@ -465,12 +465,24 @@ class ConsumeCommandTest {
     assertOffsets(readFinishedRows(output).stream(), firstOffset, firstOffset + ROW_COUNT);
   }
 
-  @Test
-  void finishesTheHiddenFileOfAKilledRunAfterAnotherReaderHasPassedItsEnd() throws Exception {
-    String name = "killed-passed";
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void finishesTheHiddenFileOfAKilledRunAfterAnotherReaderHasPassedItsEnd(boolean hasUnwrittenRows)
+      throws Exception {
+    String name = "killed-passed-" + hasUnwrittenRows;
     runSuccessfully("subscription", "create", config, "--at-end", "--shards=1", name);
     Path output = directory.resolve("output");
-    writeUncommittedRows(output, name, 0);
+    SubscriptionClient client = writeUncommittedRows(output, name, 0);
+    if (hasUnwrittenRows) {
+      try (OutputState state =
+          OutputState.open(OutputPaths.forDirectory(output), client.getOwner())) {
+        state.recordRows(
+            ResultFormat.DEFAULT.getHeaderLine(),
+            UTF_8.encode("unwritten\n"),
+            firstOffset + 2 * ROW_COUNT + 1,
+            state.getHistoryToken());
+      }
+    }
     produceEvents();
     consumeShard(name);
     List<Object> arguments =

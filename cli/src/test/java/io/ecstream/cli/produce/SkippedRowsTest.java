@@ -35,6 +35,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A row is skipped only if it is shown to be committed. The tests share one cluster, so each has
@@ -202,6 +204,24 @@ class SkippedRowsTest {
     runSuccessfully("produce", config, writeFile("g4,price,rate 335,1250,1.25 6.5,2100,2"));
     runForFailure("produce", config, writeFile("g4,price,rate 335,1.25,1.25 6.5,2.1,2"));
     assertThat(listIdsAndLabels()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"k8 | \"1,250\" | 1250", "k9 | 0.00047136123410941295 | 0.0004713612341094"})
+  @ExpectedFailure("the cursor has one exact hash of an unused column, which saving again changes")
+  void resumesAFileWithoutIdsWhoseUnusedNumberWasSavedInAnotherForm(
+      String feature, String number, String savedNumber) throws IOException {
+    updateJob(feature, "");
+    Path input = writeFile(feature + ",price 3" + feature.substring(1) + "5," + number);
+    runSuccessfully("produce", config, input);
+
+    runSuccessfully(
+        "produce",
+        config,
+        rewriteFile(
+            input, feature + ",price 3" + feature.substring(1) + "5," + savedNumber + " 6,7"));
   }
 
   @Test
