@@ -83,10 +83,26 @@ final class ConflictFinder {
       Kind kind = mayBeOfOtherColumn ? Kind.OTHER_COLUMNS : key.kind();
       Status status =
           isUnrelated || other.producerId().equals(producerId) ? null : findStatus(entry);
-      if (status != null) {
-        conflicts.add(new Conflict(status, other.producerId(), entry.row(), hasSameFields, kind));
+      if (status == null) {
+        continue;
       }
+      if (kind == Kind.OWN && other.form().names().hasUnindexedKeyColumn(row.form().names())) {
+        if (isSupplemented(entry, key.columnsHash())) {
+          continue;
+        }
+        kind = Kind.UNINDEXED_COLUMN;
+      }
+      conflicts.add(new Conflict(status, other.producerId(), entry.row(), hasSameFields, kind));
     }
+  }
+
+  /** Returns whether the row of {@code entry} is also indexed under {@code columnsHash}. */
+  private boolean isSupplemented(KeyEntry entry, int columnsHash) {
+    ProducerView view = viewsByProducer.get(index.getReservation(entry.reservation()).producerId());
+    Map<Integer, Long> committedEnds = view == null ? null : view.committedEnds();
+    return committedEnds != null
+        && entry.row()
+            < index.findSupplementEnd(committedEnds, form -> form.columnsHash() == columnsHash);
   }
 
   /** Returns null if {@code entry} does not count. */

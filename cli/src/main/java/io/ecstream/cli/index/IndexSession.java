@@ -6,8 +6,10 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>Unless {@link #isIndexed}, {@link #addCommittedRows} and then {@link
  *       #confirmCommittedRows}.
+ *   <li>If the committed rows have other key columns by now, {@link #addSupplementRows} and then
+ *       {@link #confirmSupplement}. The former may precede {@link #confirmCommittedRows}.
  *   <li>{@link #startRun}, whose token goes into every cursor.
  *   <li>{@link #reserveRows} for each row before it is sent.
  *   <li>{@link #recordOpening} once the producer id is open, before anything is sent.
@@ -62,6 +66,9 @@ public final class IndexSession implements Closeable {
   /** The number of the reservation to which rows are added, or 0. */
   private int number;
 
+  /** The number of the unconfirmed reservation of {@link #addSupplementRows}, or 0. */
+  private int supplementNumber;
+
   private volatile boolean isOpened;
 
   /** {@code noteListener} receives a message if another process holds the lock for long. */
@@ -76,7 +83,15 @@ public final class IndexSession implements Closeable {
   /** Returns whether the index has every row that {@code inputId} has committed. */
   public boolean isIndexed(String inputId, InputProgress progress)
       throws IOException, InterruptedException {
-    return index.callLocked(() -> index.findCommittedEnds(inputId, progress) != null);
+    return isIndexed(inputId, progress, _ -> true);
+  }
+
+  /**
+   * Like {@link #isIndexed(String, InputProgress)}, with keys whose form passes {@code isUsable}.
+   */
+  public boolean isIndexed(String inputId, InputProgress progress, Predicate<KeyForm> isUsable)
+      throws IOException, InterruptedException {
+    return index.callLocked(() -> index.hasCommittedRows(inputId, progress, isUsable));
   }
 
   /**
@@ -84,9 +99,12 @@ public final class IndexSession implements Closeable {
    * only for an input that has a reservation and no final progress, such as a running one.
    *
    * @param finalProgresses returns the progress at which the last run of an input ended, or null
+   * @param isUsable selects the keys that count
    */
   public List<String> listAbsentInputs(
-      List<String> inputIds, Function<String, @Nullable InputProgress> finalProgresses)
+      List<String> inputIds,
+      Function<String, @Nullable InputProgress> finalProgresses,
+      Predicate<KeyForm> isUsable)
       throws IOException, InterruptedException {
     return index.callLocked(
         () -> {
@@ -96,7 +114,7 @@ public final class IndexSession implements Closeable {
             if (progress == null && !index.listReservations(inputId).isEmpty()) {
               progress = states.fetchProgress(inputId);
             }
-            if (progress == null || index.findCommittedEnds(inputId, progress) == null) {
+            if (progress == null || !index.hasCommittedRows(inputId, progress, isUsable)) {
               absentIds.add(inputId);
             }
           }
@@ -116,7 +134,7 @@ public final class IndexSession implements Closeable {
           if (number == 0) {
             number = index.createReservation(producerId, createToken(), 0, 0).number();
           }
-          addRows(rows, null);
+          addRows(number, rows, null);
         });
   }
 
@@ -136,6 +154,41 @@ public final class IndexSession implements Closeable {
                   true,
                   index.getReservation(number).form()));
           number = 0;
+        });
+  }
+
+  /** Like {@link #addCommittedRows}, for further keys of those rows, which have {@code form}. */
+  public void addSupplementRows(List<Row> rows, KeyForm form)
+      throws IOException, InterruptedException {
+    index.runLocked(
+        () -> {
+          if (supplementNumber == 0) {
+            Reservation reservation = index.createReservation(producerId, createToken(), 0, 0);
+            supplementNumber = reservation.number();
+            index.storeReservation(reservation.addForm(form));
+          }
+          addRows(supplementNumber, rows, null);
+        });
+  }
+
+  /** Records that those are the rows of {@code progress}, which must be indexed. */
+  public void confirmSupplement(InputProgress progress) throws IOException, InterruptedException {
+    index.runLocked(
+        () -> {
+          Reservation supplement = index.getReservation(supplementNumber);
+          Reservation parent =
+              Objects.requireNonNull(index.findReservation(producerId, progress.token()));
+          index.storeReservation(
+              new Reservation(
+                  supplementNumber,
+                  producerId,
+                  supplement.token(),
+                  parent.number(),
+                  0,
+                  progress.rowCount(),
+                  true,
+                  supplement.form()));
+          supplementNumber = 0;
         });
   }
 
@@ -165,7 +218,7 @@ public final class IndexSession implements Closeable {
     index.runLocked(
         () -> {
           try {
-            addRows(rows, handler);
+            addRows(number, rows, handler);
           } catch (RuntimeException e) {
             // Within this lock, or two parallel runs could each refuse because of the other.
             releaseUnlessOpened();
@@ -186,10 +239,10 @@ public final class IndexSession implements Closeable {
         () -> index.storeReservation(index.getReservation(number).settleAtRow(rowCount)));
   }
 
-  private void addRows(List<Row> rows, @Nullable ConflictHandler handler)
+  private void addRows(int targetNumber, List<Row> rows, @Nullable ConflictHandler handler)
       throws IOException, InterruptedException {
     if (!rows.isEmpty()) {
-      index.storeReservation(index.getReservation(number).addForm(rows.getLast().form()));
+      index.storeReservation(index.getReservation(targetNumber).addForm(rows.getLast().form()));
     }
     ConflictFinder finder = new ConflictFinder(index, states);
     List<KeyEntry> entries = new ArrayList<>();
@@ -200,17 +253,20 @@ public final class IndexSession implements Closeable {
       if (handler != null && conflict != null) {
         handler.handleConflict(row, conflict);
       } else if (entries.isEmpty()
-          || entries.stream().noneMatch(entry -> entry.reservation() == number)) {
+          || entries.stream().noneMatch(entry -> entry.reservation() == targetNumber)) {
         index.keys.addEntry(
-            new KeyEntry(row.key(), KeyEntry.truncateHash(row.fieldsHash()), number, row.index()));
+            new KeyEntry(
+                row.key(), KeyEntry.truncateHash(row.fieldsHash()), targetNumber, row.index()));
       }
     }
     index.syncKeys();
   }
 
   private void releaseUnlessOpened() throws IOException {
-    if (number != 0 && !isOpened) {
-      index.storeReservation(index.getReservation(number).settleAtRow(0));
+    for (int releasedNumber : List.of(number, supplementNumber)) {
+      if (releasedNumber != 0 && !isOpened) {
+        index.storeReservation(index.getReservation(releasedNumber).settleAtRow(0));
+      }
     }
   }
 

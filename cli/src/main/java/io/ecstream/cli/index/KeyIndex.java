@@ -20,6 +20,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -179,7 +180,8 @@ final class KeyIndex implements Closeable {
   /**
    * Returns the end of the committed rows of each reservation that has some, by its number. The
    * cursor's token names the last of these, and each names the one before it. Returns null if they
-   * do not cover every committed row, as after a run on another machine.
+   * do not cover every committed row, as after a run on another machine. The result also has their
+   * supplements.
    */
   @Nullable Map<Integer, Long> findCommittedEnds(String producerId, InputProgress progress) {
     Map<Integer, Long> endsByNumber = new HashMap<>();
@@ -192,7 +194,44 @@ final class KeyIndex implements Closeable {
       endRow = Math.min(endRow, reservation.startRow());
       reservation = reservation.parent() == 0 ? null : getReservation(reservation.parent());
     }
+    for (Reservation supplement : listReservations(producerId)) {
+      Long parentEnd = supplement.isSupplement() ? endsByNumber.get(supplement.parent()) : null;
+      if (parentEnd != null) {
+        endsByNumber.put(supplement.number(), Math.min(parentEnd, supplement.endRow()));
+      }
+    }
     return endsByNumber;
+  }
+
+  /** Returns whether each committed row is in a reservation whose form passes {@code isUsable}. */
+  boolean hasCommittedRows(String producerId, InputProgress progress, Predicate<KeyForm> isUsable) {
+    Map<Integer, Long> endsByNumber = findCommittedEnds(producerId, progress);
+    if (endsByNumber == null) {
+      return false;
+    }
+    long supplementEnd = findSupplementEnd(endsByNumber, isUsable);
+    return endsByNumber.entrySet().stream()
+        .allMatch(
+            end -> {
+              Reservation reservation = getReservation(end.getKey());
+              return reservation.isSupplement()
+                  || end.getValue() <= Math.max(reservation.startRow(), supplementEnd)
+                  || isUsable.test(reservation.form());
+            });
+  }
+
+  /**
+   * Returns the end of the rows in the supplements whose form passes {@code isUsable}, or 0.
+   *
+   * @param endsByNumber a result of {@link #findCommittedEnds}
+   */
+  long findSupplementEnd(Map<Integer, Long> endsByNumber, Predicate<KeyForm> isUsable) {
+    return endsByNumber.entrySet().stream()
+        .filter(end -> getReservation(end.getKey()).isSupplement())
+        .filter(end -> isUsable.test(getReservation(end.getKey()).form()))
+        .mapToLong(Map.Entry::getValue)
+        .max()
+        .orElse(0);
   }
 
   /**

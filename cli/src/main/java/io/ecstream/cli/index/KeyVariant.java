@@ -14,6 +14,8 @@ public record KeyVariant(Kind kind, EventKey key, long fieldsHash, int columnsHa
     OTHER_COLUMNS,
     /** It is from the id column of another job, so the row's own id can still be new. */
     OTHER_ID_COLUMN,
+    /** The row's own key, if the other input has its key columns and was indexed under others. */
+    UNINDEXED_COLUMN,
     /** Its id is spelled differently, such as 007 for 7. */
     OTHER_SPELLING
   }

@@ -43,6 +43,7 @@ final class BoundaryCheck {
   private final InputRegistry registry;
   private final IndexSession session;
   private final String producerId;
+  private final InputLayout layout;
   private final PrintWriter errors;
   private final BoundaryPages pages;
   private final ListMultimap<Long, Boundary> boundariesByKey = ArrayListMultimap.create();
@@ -63,6 +64,7 @@ final class BoundaryCheck {
     this.registry = registry;
     this.session = session;
     this.producerId = producerId;
+    this.layout = layout;
     this.errors = errors;
     pages = new BoundaryPages(registry);
     List<String> otherIds = listUnkeyedInputs(layout);
@@ -77,7 +79,8 @@ final class BoundaryCheck {
                 otherIds.add(inputId);
               }
             });
-    absentInputs = session.listAbsentInputs(otherIds, pages::getFinalProgress);
+    absentInputs =
+        session.listAbsentInputs(otherIds, pages::getFinalProgress, layout::canCompareKeys);
   }
 
   /** Returns the inputs without keys whose rows may have had the id column of {@code layout}. */
@@ -111,7 +114,7 @@ final class BoundaryCheck {
     }
     if (!names.isEmpty()) {
       errors.printf(
-          "note: this machine's index lacks inputs that another machine or release sent, or that had no ids, so only their first and last events are compared: %s. Run produce on one here to index it%n",
+          "note: this machine's index lacks inputs that another machine or release sent, or that had no ids or other key columns, so only their first and last events are compared: %s. Run produce on one here to index it%n",
           String.join(", ", names));
     }
   }
@@ -121,7 +124,7 @@ final class BoundaryCheck {
     for (String inputId : absentInputs.reversed()) {
       if (mayBeCommittedElsewhere(new Boundary(inputId, 0))) {
         throw new IllegalArgumentException(
-            "--skip-committed cannot tell which rows of %s are committed, because the input of producer '%s' is not in this machine's index, as if another machine or release sent it, or it was sent before the job named an id column. Nothing was sent. Run produce on that input here to index it, or pass the --index-directory that has it. If no unindexed input shares a row with this one, pass --allow-unindexed-inputs"
+            "--skip-committed cannot tell which rows of %s are committed, because the input of producer '%s' is not in this machine's index, as if another machine or release sent it, or it was sent before the job named an id column, or under a stream or id column that this input lacks. Nothing was sent. Run produce on that input here to index it, or pass the --index-directory that has it. If no unindexed input shares a row with this one, pass --allow-unindexed-inputs"
                 .formatted(inputName, inputId));
       }
     }
@@ -232,6 +235,6 @@ final class BoundaryCheck {
     return progress == null
         ? absentInputs.contains(boundary.producerId())
         : boundary.row() < progress.rowCount()
-            && !session.isIndexed(boundary.producerId(), progress);
+            && !session.isIndexed(boundary.producerId(), progress, layout::canCompareKeys);
   }
 }

@@ -13,6 +13,9 @@ import io.ecstream.cli.csv.InputSource;
 import io.ecstream.cli.csv.JobSelection;
 import io.ecstream.cli.csv.RowIdentity;
 import io.ecstream.cli.csv.RowIdentityParser;
+import io.ecstream.cli.index.ColumnNames;
+import io.ecstream.cli.index.IdSpellings;
+import io.ecstream.cli.index.KeyForm;
 import io.ecstream.cli.produce.AddedFeatureDigest.AddedFeature;
 import io.ecstream.client.Event;
 import io.ecstream.client.EventColumnsBuilder;
@@ -70,6 +73,7 @@ final class InputLayout {
 
   private List<InputLayout> otherLayouts = List.of();
   private @Nullable EventLayout fieldColumns;
+  private @Nullable ColumnNames columnNames;
 
   /** {@code jobs} has one job for each list of column names that the cluster has had, in order. */
   private InputLayout(CsvHeader header, List<JobDescription> jobs) {
@@ -270,6 +274,40 @@ final class InputLayout {
         .mapToObj(column -> column < 0 ? "" : FieldNames.normalizeName(header.names().get(column)))
         .collect(Collectors.joining("\n"))
         .hashCode();
+  }
+
+  /** Returns the form of the keys under these columns, whose ids have {@code spellings}. */
+  KeyForm createKeyForm(IdSpellings spellings) {
+    return new KeyForm(hashKeyColumns(), spellings, getColumnNames());
+  }
+
+  /**
+   * Returns whether the input's rows can be looked up among keys of {@code form}. They cannot if a
+   * current key column was another column of the indexed input, and this input lacks that one's key
+   * columns. A current key column that the indexed input lacked counts as renamed.
+   */
+  boolean canCompareKeys(KeyForm form) {
+    return !form.names().hasUnindexedKeyColumn(getCurrentLayout().getColumnNames())
+        || !epochs.contains(form.names().featuresEpoch())
+        || inputLayouts.stream().anyMatch(layout -> layout.hashKeyColumns() == form.columnsHash());
+  }
+
+  private ColumnNames getColumnNames() {
+    if (columnNames == null) {
+      List<Integer> keyColumns = streamKeyColumns().boxed().toList();
+      IntStream otherColumns =
+          IntStream.range(0, header.names().size()).filter(column -> !keyColumns.contains(column));
+      columnNames =
+          new ColumnNames(
+              epochs.getFirst(), hashNames(streamKeyColumns()), hashNames(otherColumns));
+    }
+    return columnNames;
+  }
+
+  private List<Integer> hashNames(IntStream columns) {
+    return columns
+        .mapToObj(column -> FieldNames.normalizeName(header.names().get(column)).hashCode())
+        .toList();
   }
 
   private EventLayout findFieldColumns() {

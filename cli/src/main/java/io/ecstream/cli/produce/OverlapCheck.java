@@ -53,10 +53,16 @@ final class OverlapCheck implements KeyCheck {
   private final boolean allowsUnindexedInputs;
   private final PrintWriter errors;
   private final List<Row> batch = new ArrayList<>();
+  private final List<Row> supplementBatch = new ArrayList<>();
+  private final InputLayout currentLayout;
   private final Map<Long, BitSet> skippedRowsByPage = new HashMap<>();
   private final InputProgress progress;
   private IdSpellings spellings = IdSpellings.NONE;
   private boolean isIndexingPrefix;
+
+  /** Whether the committed rows are also added under the current key columns. */
+  private boolean isSupplementing;
+
   private boolean isBoundaryCommitted;
 
   /** The rows before this index are in the index, in {@link #batch} or skipped. */
@@ -92,6 +98,25 @@ final class OverlapCheck implements KeyCheck {
         !session.isIndexed(producerId, progress)
             || (InputCursor.parseCursor(state).lacksIds() && !boundaryCheck.hasRecordedKeys());
     checkedEnd = isIndexingPrefix ? 0 : progress.rowCount();
+    currentLayout = layout.getCurrentLayout();
+    isSupplementing =
+        progress.rowCount() > 0 && currentLayout.hasIdColumn() && lacksCurrentKeys(layout);
+  }
+
+  /** Returns whether the index has, or will get, committed rows under only other key columns. */
+  private boolean lacksCurrentKeys(InputLayout layout) throws IOException, InterruptedException {
+    if (isIndexingPrefix) {
+      return layout.hasIdColumn() && !layout.hasSameKeyColumns(currentLayout);
+    }
+    // An earlier release recorded no form.
+    boolean hasOnlyCurrentKeys =
+        currentLayout.getOtherLayouts().stream().allMatch(currentLayout::hasSameKeyColumns);
+    int columnsHash = currentLayout.hashKeyColumns();
+    return !session.isIndexed(
+        producerId,
+        progress,
+        form ->
+            form.equals(KeyForm.UNKNOWN) ? hasOnlyCurrentKeys : form.columnsHash() == columnsHash);
   }
 
   @Override
@@ -110,7 +135,13 @@ final class OverlapCheck implements KeyCheck {
     } else if (layout.getCurrentLayout().hasIdColumn()) {
       addUnkeyedRows(layout, events, identities, firstIndex);
     }
-    if (batch.size() >= BATCH_ROW_COUNT) {
+    if (isSupplementing) {
+      supplementBatch.addAll(
+          layout.equals(currentLayout)
+              ? listOwnRows(events, firstIndex, hasEmptyId)
+              : listCurrentRows(layout, events, identities, firstIndex));
+    }
+    if (batch.size() + supplementBatch.size() >= BATCH_ROW_COUNT) {
       flushCommittedRows();
     }
   }
@@ -121,6 +152,10 @@ final class OverlapCheck implements KeyCheck {
     if (isIndexingPrefix) {
       session.confirmCommittedRows(progress);
       isIndexingPrefix = false;
+    }
+    if (isSupplementing) {
+      session.confirmSupplement(progress);
+      isSupplementing = false;
     }
   }
 
@@ -229,7 +264,7 @@ final class OverlapCheck implements KeyCheck {
         String textId = view.findTextId(row);
         spellings = textId == null ? spellings : spellings.addId(textId);
       }
-      KeyForm form = new KeyForm(layout.hashKeyColumns(), spellings);
+      KeyForm form = layout.createKeyForm(spellings);
       RowKeys keys = new RowKeys(layout, events, identities, session.getIdSpellings());
       for (int row = (int) Math.max(0, checkedEnd - firstIndex); row < eventCount; row++) {
         EventKey key = EventKey.hashEvent(view, row);
@@ -248,34 +283,64 @@ final class OverlapCheck implements KeyCheck {
    */
   private void addUnkeyedRows(
       InputLayout layout, EventColumns events, List<RowIdentity> identities, long firstIndex) {
-    InputLayout current = layout.getCurrentLayout();
-    int layoutIndex = layout.getOtherLayouts().indexOf(current);
-    long[] hashes =
-        EventChecksums.hashEvents(
-            layout.selectOtherKeys(events, identities, layoutIndex, firstIndex));
-    EventView view = new EventView(events);
-    int columnsHash = current.hashKeyColumns();
-    for (int row = 0; row < identities.size(); row++) {
-      RowIdentity.KeyFields fields = identities.get(row).otherKeys().get(layoutIndex);
-      String id = fields.eventId();
-      if (id == null) {
-        continue;
-      }
-      EventKey key = EventKey.hashFields(fields.stream(), id, view.getLabel(row));
-      long index = firstIndex + row;
-      firstKey = index == 0 ? key.high() : firstKey;
-      lastKey = index >= rowCount ? key.high() : lastKey;
-      if (index >= checkedEnd) {
-        spellings = spellings.addId(id);
-        batch.add(
-            new Row(index, 0, key, hashes[row], new KeyForm(columnsHash, spellings), List.of()));
+    for (Row row : listCurrentRows(layout, events, identities, firstIndex)) {
+      firstKey = row.index() == 0 ? row.key().high() : firstKey;
+      lastKey = row.index() >= rowCount ? row.key().high() : lastKey;
+      if (row.index() >= checkedEnd) {
+        batch.add(row);
       }
     }
     rowCount = Math.max(rowCount, firstIndex + identities.size());
     checkedEnd = Math.max(checkedEnd, firstIndex + identities.size());
   }
 
+  /** Returns the rows that have an id under the current columns, which {@code layout} lacks. */
+  private List<Row> listCurrentRows(
+      InputLayout layout, EventColumns events, List<RowIdentity> identities, long firstIndex) {
+    InputLayout current = layout.getCurrentLayout();
+    int layoutIndex = layout.getOtherLayouts().indexOf(current);
+    long[] hashes =
+        EventChecksums.hashEvents(
+            layout.selectOtherKeys(events, identities, layoutIndex, firstIndex));
+    EventView view = new EventView(events);
+    KeyForm form = current.createKeyForm(spellings);
+    List<Row> rows = new ArrayList<>();
+    for (int row = 0; row < identities.size(); row++) {
+      RowIdentity.KeyFields fields = identities.get(row).otherKeys().get(layoutIndex);
+      String id = fields.eventId();
+      if (id != null) {
+        EventKey key = EventKey.hashFields(fields.stream(), id, view.getLabel(row));
+        form = form.addId(id);
+        rows.add(new Row(firstIndex + row, 0, key, hashes[row], form, List.of()));
+      }
+    }
+    spellings = form.spellings();
+    return rows;
+  }
+
+  /** Like {@link #listCurrentRows}, for events that were read with the current columns. */
+  private List<Row> listOwnRows(EventColumns events, long firstIndex, LongPredicate hasEmptyId) {
+    long[] hashes = EventChecksums.hashEvents(currentLayout.selectHashedColumns(events));
+    EventView view = new EventView(events);
+    KeyForm form = currentLayout.createKeyForm(spellings);
+    List<Row> rows = new ArrayList<>();
+    for (int row = 0; row < hashes.length; row++) {
+      if (!hasEmptyId.test(firstIndex + row)) {
+        form = view.hasTextId(row) ? form.addId(view.formatId(row)) : form;
+        rows.add(
+            new Row(
+                firstIndex + row, 0, EventKey.hashEvent(view, row), hashes[row], form, List.of()));
+      }
+    }
+    spellings = form.spellings();
+    return rows;
+  }
+
   private void flushCommittedRows() throws IOException, InterruptedException {
+    if (isSupplementing) {
+      session.addSupplementRows(supplementBatch, currentLayout.createKeyForm(spellings));
+      supplementBatch.clear();
+    }
     if (isIndexingPrefix) {
       session.addCommittedRows(batch);
     } else if (!batch.isEmpty()) {
@@ -306,6 +371,8 @@ final class OverlapCheck implements KeyCheck {
               "it has the same values, but its event_id is spelled differently, such as 7 for 007. Save the ids as text, as they were sent";
           case OTHER_ID_COLUMN ->
               "it has the same key under the id column of an earlier job, but its current event_id is not committed. If that event was sent, remove the row";
+          case UNINDEXED_COLUMN ->
+              "its key equals one under the stream and id columns of an earlier job. Run produce on that input here to index it under the current columns";
           case OWN, OTHER_COLUMNS ->
               "it has the same key under the stream and id columns of an earlier job, but other values. If that event was sent, remove the row";
         };

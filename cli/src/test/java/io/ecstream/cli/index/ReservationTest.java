@@ -3,6 +3,7 @@ package io.ecstream.cli.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HexFormat;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ReservationTest {
@@ -17,7 +18,8 @@ class ReservationTest {
 
   @Test
   void storesTheSpellingsOfItsIds() {
-    KeyForm form = new KeyForm(5, IdSpellings.NONE.addId("0012").addId("+3").addId("0x"));
+    ColumnNames names = new ColumnNames(4, List.of(11), List.of(12, -13));
+    KeyForm form = new KeyForm(5, IdSpellings.NONE.addId("0012").addId("+3").addId("0x"), names);
     Reservation reservation = new Reservation(2, "ab", 7, 1, 3, 9, false, form);
 
     assertThat(Reservation.parseRecord(reservation.encodeRecord())).isEqualTo(reservation);

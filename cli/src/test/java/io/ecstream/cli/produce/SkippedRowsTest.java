@@ -240,16 +240,100 @@ class SkippedRowsTest {
   }
 
   @Test
-  @ExpectedFailure("the index has only the keys under the id column with which a row was sent")
   void repeatsNoRowOfAFileThatLacksTheEarlierIdColumn() throws IOException {
     updateJob("g6", "");
     Path input = writeFile("event_id,g6_box,g6 361,G61,5 362,G62,6");
     runSuccessfully("produce", config, input);
     updateJob("g6", "event_id: g6_box");
+    Path laterInput = writeFile("g6_box,g6 G62,6 G63,7");
+    assertThat(runForFailure("produce", config, SKIP, laterInput))
+        .contains("id column that this input lacks");
     runSuccessfully("produce", config, input);
 
-    runCommand("produce", config, SKIP, writeFile("g6_box,g6 G62,6 G63,7"));
-    assertThat(listIdsAndLabels()).doesNotContain("G62:");
+    assertThat(runForFailure("produce", config, laterInput)).contains("line 2", "same values");
+    runSuccessfully("produce", config, SKIP, laterInput);
+    assertThat(runForFailure("produce", config, SKIP, writeFile("event_id,g6_box,g6 361,G64,8")))
+        .contains("id column of an earlier job");
+    assertThat(listIdsAndLabels()).containsExactly("361:", "362:", "G63:");
+  }
+
+  @Test
+  void indexesAnInputUnderTheCurrentStreamColumnWhileItIsResumed() throws Exception {
+    updateJob("g7", "stream: g7_depot");
+    String rows = "event_id,g7_depot,g7_hub,g7 371,a,oslo,5 372,a,kiel,6";
+    runSuccessfully("produce", config, writeFile(rows));
+    updateJob("g7", "stream: g7_hub");
+    Path laterInput = writeFile("event_id,g7_hub,g7 372,kiel,6 373,oslo,7 374,oslo,8");
+    runForFailure("produce", config, SKIP, laterInput);
+
+    assertThat(produceFromPipe(writeFile(rows + " 373,a,oslo,7"))).isZero();
+    runSuccessfully("produce", config, SKIP, laterInput);
+    assertThat(listIdsAndLabels()).containsExactly("371:", "372:", "373:", "374:");
+  }
+
+  @Test
+  void skipsNoIdThatEqualsOneOfAnEarlierIdColumnWhichTheFileLacks() throws IOException {
+    updateJob("g8", "");
+    Path input = writeFile("event_id,g8_box,g8 381,385,5 382,386,6 383,387,7");
+    runSuccessfully("produce", config, input);
+    updateJob("g8", "event_id: g8_box");
+    Path laterInput = writeFile("g8_box,g8 382,9 387,7");
+
+    assertThat(runForFailure("produce", config, SKIP, "--allow-unindexed-inputs", laterInput))
+        .contains("line 2", "index it under the current columns");
+    runSuccessfully("produce", config, input);
+    runSuccessfully("produce", config, SKIP, laterInput);
+    assertThat(listIdsAndLabels()).containsExactly("381:", "382:", "383:", "382:");
+  }
+
+  @Test
+  void rebuildsALostIndexUnderTheEarlierAndTheCurrentIdColumn() throws IOException {
+    updateJob("g9", "");
+    Path input = writeFile("event_id,g9_box,g9 391,G91,5 392,G92,6 393,G93,7");
+    runSuccessfully("produce", config, input);
+    updateJob("g9", "event_id: g9_box");
+    String freshIndex = "--index-directory=" + directory.resolve("fresh");
+    runSuccessfully("produce", config, freshIndex, input);
+
+    assertThat(runForFailure("produce", config, freshIndex, writeFile("g9_box,g9 G92,6")))
+        .contains("That event is committed");
+    assertThat(
+            runForFailure("produce", config, freshIndex, writeFile("event_id,g9_box,g9 392,G94,6")))
+        .contains("id column of an earlier job");
+  }
+
+  @Test
+  void indexesNoNewKeyOfARefusedInput() throws IOException {
+    updateJob("ga", "");
+    Path input = writeFile("event_id,ga_box,ga 395,GA1,5");
+    runSuccessfully("produce", config, input);
+    updateJob("ga", "event_id: ga_box");
+    runForFailure("produce", config, writeFile("event_id,ga_box,ga 395,GA2,5"));
+    runSuccessfully("produce", config, input);
+
+    runSuccessfully("produce", config, SKIP, writeFile("ga_box,ga GA2,6"));
+    assertThat(listIdsAndLabels()).containsExactly("395:", "GA2:");
+  }
+
+  @Test
+  void skipsTheOverlapAfterTheIdColumnIsRenamed() throws IOException {
+    updateJob("gb", "");
+    runSuccessfully("produce", config, writeFile("event_id,gb_note,gb GB1,a,5 GB2,b,6"));
+    updateJob("gb", "event_id: gb_id");
+
+    runSuccessfully("produce", config, SKIP, writeFile("gb_id,gb_note,gb GB2,b,6 GB3,c,7"));
+    assertThat(listIdsAndLabels()).containsExactly("GB1:", "GB2:", "GB3:");
+  }
+
+  @Test
+  @ExpectedFailure("an id column that the earlier input lacked counts as its renamed id column")
+  void repeatsNoRowOfAFileThatSharesNoIdColumnWithTheEarlierInput() throws IOException {
+    updateJob("gc", "");
+    runSuccessfully("produce", config, writeFile("event_id,gc 397,5 398,6"));
+    updateJob("gc", "event_id: gc_box");
+
+    runCommand("produce", config, SKIP, writeFile("gc_box,gc GC2,6 GC3,7"));
+    assertThat(listIdsAndLabels()).doesNotContain("GC2:");
   }
 
   @Test
