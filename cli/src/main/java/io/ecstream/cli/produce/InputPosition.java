@@ -83,7 +83,7 @@ final class InputPosition {
         layout.hasIdColumn() && cursor.columnHashes().isEmpty()
             ? new int[0]
             : layout.listUnhashedColumns();
-    unusedDigest = new UnusedColumnDigest(layout);
+    unusedDigest = new UnusedColumnDigest(layout, comparedColumns);
     layout.selectIdentities(reader, comparedColumns, unusedDigest.getColumns());
     columnDigests =
         new ColumnDigests(
@@ -401,6 +401,11 @@ final class InputPosition {
   /** Returns the names of the unhashed columns that differ from those of {@code cursor}. */
   List<String> listChangedColumns(InputCursor cursor) {
     return columnDigests.listChangedNames(cursor.columnHashes());
+  }
+
+  /** See {@link UnusedColumnDigest#hasOtherText}. */
+  boolean hasOtherUnusedText(InputCursor cursor) {
+    return unusedDigest.hasOtherText(cursor);
   }
 
   /** Returns the names of {@link UnusedColumnDigest#listUnverifiedKeyColumns}. */

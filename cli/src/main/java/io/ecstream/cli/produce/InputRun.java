@@ -57,6 +57,16 @@ record InputRun(
     printNotes(layout);
     boolean isUnchanged = matcher.skipCommittedRows(position, state, keyCheck);
     keyCheck.confirmCommittedRows();
+    if (isUnchanged && position.hasOtherUnusedText(InputCursor.parseCursor(state))) {
+      settings
+          .errors()
+          .printf(
+              Locale.ROOT,
+              "Warning: the first %,d rows of %s are skipped as a copy of those that producer '%s' has committed, although they have no ids and the text of their unused columns differs: a column was added or removed, or a value is written differently, such as 2027.10 for 2027.1 or an empty field for NA. If they are new events, pass an unused --producer-id%n",
+              position.getEventCount(),
+              reader.getInputName(),
+              state.producerId());
+    }
     if (isUnchanged && !position.hasLaterRows()) {
       commitInput(firstEvent);
       settings.errors().println("Nothing to send: every event of the input is already committed.");

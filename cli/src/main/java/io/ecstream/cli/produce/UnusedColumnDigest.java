@@ -3,11 +3,13 @@ package io.ecstream.cli.produce;
 import io.ecstream.cli.csv.RowIdentity;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A running hash of the unused columns of an input with ids. A job update can make one of them the
- * stream or id column, and equal events then do not show that two rows have the same key.
+ * A running hash of the exact text of an input's unused columns. With ids, a job update can make
+ * one of them the stream or id column, and equal events then do not show that two rows have the
+ * same key. Without ids, it shows the differences that {@link ColumnDigests} ignores.
  *
  * <p>A cursor stores the sum of the columns' hashes, which depends on neither their names nor their
  * order. An empty column has the hash 0.
@@ -23,17 +25,23 @@ final class UnusedColumnDigest {
 
   private final InputLayout layout;
 
-  /** Those that are unused under any layout of the input that has ids, ascending. */
+  /** Those of {@link ColumnDigests}. */
+  private final int[] comparedColumns;
+
+  /** Those, and the ones that are unused under any layout of the input that has ids, ascending. */
   private final int[] columns;
 
   private final long[] hashes;
 
-  UnusedColumnDigest(InputLayout layout) {
+  UnusedColumnDigest(InputLayout layout, int[] comparedColumns) {
     this.layout = layout;
-    columns =
+    this.comparedColumns = comparedColumns;
+    IntStream unusedColumns =
         Stream.concat(Stream.of(layout), layout.getOtherLayouts().stream())
             .filter(InputLayout::hasIdColumn)
-            .flatMapToInt(InputLayout::streamUnusedColumns)
+            .flatMapToInt(InputLayout::streamUnusedColumns);
+    columns =
+        IntStream.concat(Arrays.stream(comparedColumns), unusedColumns)
             .distinct()
             .sorted()
             .toArray();
@@ -73,7 +81,20 @@ final class UnusedColumnDigest {
   }
 
   long computeHash() {
-    return layout.hasIdColumn() ? encodeSum(sumHashes(layout)) : ABSENT_HASH;
+    return encodeSum(layout.hasIdColumn() ? sumHashes(layout) : sumComparedHashes());
+  }
+
+  /**
+   * Returns whether {@code cursor} has no ids, and is known to have other text in these columns.
+   */
+  boolean hasOtherText(InputCursor cursor) {
+    return cursor.lacksIds()
+        && cursor.unusedColumnsHash() != ABSENT_HASH
+        && cursor.unusedColumnsHash() != encodeSum(sumComparedHashes());
+  }
+
+  private long sumComparedHashes() {
+    return Arrays.stream(comparedColumns).mapToLong(this::getHash).sum();
   }
 
   /**

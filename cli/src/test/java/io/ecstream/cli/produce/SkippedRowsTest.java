@@ -194,6 +194,29 @@ class SkippedRowsTest {
   }
 
   @Test
+  void warnsOfSkippedRowsWithoutIdsWhoseUnusedColumnsHaveOtherText() throws IOException {
+    String warning = "the text of their unused columns differs";
+    updateJob("gd", "");
+    runSuccessfully("produce", config, writeFile("gd,month,origin 327,2027.1,NA"));
+
+    for (String content :
+        List.of(
+            "gd,month,origin 327,2027.10,NA",
+            "gd,month,origin 327,2027.1,",
+            "gd,month,origin 327,2027.1,na",
+            "gd 327")) {
+      assertThat(runSuccessfully("produce", config, writeFile(content)).errors())
+          .contains(warning, "pass an unused --producer-id");
+    }
+    for (String content :
+        List.of("region,gd,month, \"NA\",327.0,2027.1,", "gd,month,origin 327,2027.1,NA 6,2,EU")) {
+      assertThat(runSuccessfully("produce", config, writeFile(content)).errors())
+          .doesNotContain(warning);
+    }
+    assertThat(listIdsAndLabels()).hasSize(2);
+  }
+
+  @Test
   void resumesAFileWithoutIdsWhoseAppendedRowShowsTheDecimalMark() throws IOException {
     updateJob("g4", "");
     String rows = "g4,price,rate 335,\"1,250\",1.250";
