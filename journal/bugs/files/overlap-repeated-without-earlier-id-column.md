@@ -6,7 +6,7 @@
 - **Cause:** The index had only the keys under the columns with which a row was sent, and took any other column for the same one, renamed.
 - **Fix:** A reservation records the names of the input's columns. An input that had the file's key column outside its own key counts as not indexed, so `--skip-committed` refuses.
   A run on that input adds a supplement: a second reservation of its committed rows, under the current columns. The earlier keys still count.
-- **Tests:** `SkippedRowsTest.repeatsNoRowOfAFileThatLacksTheEarlierIdColumn` and the five tests after it, with real nodes.
+- **Tests:** `SkippedRowsTest.repeatsNoRowOfAFileThatLacksTheEarlierIdColumn` and the three tests after it fail without the fix. The next two cover a refused input and a rename.
 - **Cost:** 4 bytes per column in each reservation record, and 24 bytes per row in a supplement. If the earlier input is gone, or the file has only a key column that the job no longer names, `--skip-committed` needs `--allow-unindexed-inputs`.
   Without `--skip-committed`, the input is only named, like any other that the index lacks.
 - **Rejected:** Requiring the same key columns of every input. That refuses the files after a plain rename. Replacing the earlier keys, which leaves a row without any key if its new id is empty.
