@@ -37,7 +37,7 @@ All three shared the machine with the checks above, at a load average of 200 to 
 
 Neither is fixed, because both were found after the freeze.
 
-- **8391** violates P5 with a pause of 72 ms, and is a known issue. Under the code 1+4, twelve processors return and twelve fail 2 ms later. The cause was not traced. The other 969 seeds of that kind paused for at most 28 ms.
+- **8391** violates P5 with a pause of 72 ms, and is a known issue. Under the code 1+4, twelve processors return and twelve fail 2 ms later. The cause was not traced, and since the changes of the dispatch for cluster version 7, that seed passes. The other 969 seeds of that kind paused for at most 28 ms.
 - **8856** has no output for 1.3 s, while a source is paused and a sink is down. The first unscored micro-batch has both copies on those two nodes, which is a documented exception of P8.
   The scenario means to avoid that case, but checks only the committed runs, so this one was probably still being committed.
 

@@ -6,4 +6,5 @@
 - **Fix:** `StopSignal` stays open until the command ends. A run whose intact hidden file ends below the last commit finishes it before it refuses the directory.
 - **Review:** another independent model tester showed that a full disk, or a kill between the state's write and the rows', still hid them: the file counted as truncated. It now does only if it ends before the last sync.
 - **Tests:** `ConsumeCommandTest.finishesTheHiddenFileOfAFencedRunBeforeASignalCanEndIt` and `finishesTheHiddenFileOfAKilledRunAfterAnotherReaderHasPassedItsEnd`.
+- **Open:** that rerun opens the shard before it compares the directory, and so fences a running replacement.
 - **Cost:** After a kill, the finished file [can have rows that the other reader has repeated](uncommitted-rows-published-after-division.md). The error names their first offset.
