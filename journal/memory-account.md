@@ -51,6 +51,42 @@ and three clients that kept importing and exporting. The processors were paused,
 | First version | The restarted sink ran out of heap in 2 of 2 runs with thousands of connections |
 | With the calls' release on the role thread | No node exited, at most 204 MiB were live, and the 2.5 million events of the flood arrived once and in order. One run |
 
+### With default heaps
+
+One run at commit 8457cd30, on 32 vCPUs with ext4 and a steal of about 3 cores: heaps of 3 GiB, 20 processors, 8+2, 40 numeric and 5 hashed columns with `hash_bits: 22`, and label share 0.02.
+16 producers offered 1.5 million events/s, and 16,411 more tried to open their own connections. 3 unfiltered and 4,092 filtered subscribers had stopped reading, and three clients imported and exported the table 61 times each way.
+For 82 s, one source received 20 Mbit/s from the other nodes. Meanwhile one sink was killed, and restarted after 31 s.
+
+| Question | Result |
+| --- | --- |
+| Did a node exit? | No, and none logged an error. After a major collection, which counts what was allocated during it, a source had up to 2,994 MiB and a sink 2,920 |
+| Was the excess refused? | Yes: 8 subscriptions above 4,096, and 5,792 producers, because 20,000 file descriptors allow 10,602 connections. Both messages name the limit |
+| Did every event arrive once and in order? | Yes at the main subscriber: 154,521,491. The three unfiltered ones got as many |
+| Did the cluster drain? | **Not shown.** A client with 4,000 filtered subscribers had read 131 million results 100 s after they resumed, and the backlog stayed at 77%. A subscribers' process, apparently that one, had run out of its heap of 16 GB |
+| Was the backlog full? | **No.** It was at 79% of 8 GiB when the subscribers resumed, and no event was refused for it |
+| Was the rate sustained? | **No.** About 1 million events/s passed before the faults, and 0.25 million during them. The clients shared the cores |
+
+At a hundredth of that load, with code 2+1, `hash_bits: 16`, heaps of 512 MiB and a backlog of 64 MiB, the backlog filled, events were refused, and the cluster drained within 7 s.
+
+## CPU time
+
+`experiments/one-machine/measure.sh` ran on an idle 32-vCPU AMD EPYC machine with ext4: 40 processors, 8+2 with 2 of every group paused, `freight` rows with unique ids, and label share 0.02.
+The commits alternated, each run on a new cluster. No result was wrong, missing or refused. CPU is in seconds per million events, and the steal was at most 0.11, except 0.41 in the last run at 6 million.
+
+| Million events/s | Warm-up + measured, s | Commit | Nodes' CPU | Processors' part | Generator's CPU | p50, ms | p99.9, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1.5 | 15 + 12 | 3dead732, without the account | 2.74; 2.78; 2.80 | 0.72; 0.75; 0.75 | 0.86; 0.88; 0.88 | 15; 15; 15 | 26; 26; 26 |
+| 1.5 | 15 + 12 | d3e83307, with it | 2.74; 2.70; 2.82 | 0.72; 0.72; 0.74 | 0.88; 0.87; 0.90 | 15; 15; 15 | 26; 26; 26 |
+| 1.5 | 15 + 8 | 205fe471 | 2.78; 2.80; 2.67 | 0.64; 0.64; 0.60 | 0.92; 0.92; 0.88 | 16; 16; 16 | 33; 28; 27 |
+| 1.5 | 15 + 8 | 9d70a519 | 3.00; 2.94; 3.01 | 0.80; 0.82; 0.81 | 0.93; 0.90; 0.92 | 15; 15; 15 | 30; 25; 27 |
+| 6 | 7 + 6 | 205fe471 | 2.15; 2.11; 2.20 | 0.69; 0.68; 0.71 | 0.84; 0.86; 0.86 | 29; 29; 29 | 70; 65; 60 |
+| 6 | 7 + 6 | 9d70a519 | 2.56; 2.49; 2.70 | 1.06; 1.04; 1.13 | 0.87; 0.86; 0.91 | 27; 26; 30 | 63; 62; 178 |
+
+The account has no measurable cost: its median is 1% lower, and the runs vary by 4%.
+
+9d70a519 needs 8% more CPU time than 205fe471 at 1.5 million events/s, and 19% more at 6 million, mostly on the processors. The cause was not isolated. A candidate is f25a7dcb, since which two sources dispatch early and use the plan `LOOKAHEAD` at this label share.
+The runs are short, so they include compilation, and rows of different lengths are not comparable.
+
 ## What it does not cover
 
 - The charges are estimates, and bytes that several queues share count several times.
