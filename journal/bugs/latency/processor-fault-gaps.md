@@ -46,5 +46,5 @@ Five more gaps above 50 ms, of up to 129 ms, came in the warm-up before the firs
 - **The kills themselves paused nothing.** While the processors were down, the longest gap was 34 ms. During 19 minutes of restarts, one gap exceeded 50 ms.
 - **A sink releases all consumed results in one task.** The loop in `ResultStore.poll` has no bound, and both sinks of a pair run it at the same time, so neither hides the other's delay.
   The times fit the audit of `chaos`, whose subscription commits the results of a whole restart, about 50 million, in one step. Any lagging subscription that advances so far at once should do the same.
-- **Proposed fix, not built:** release a bounded number of micro-batches in each poll.
+- **Fix:** a poll releases at most 2,048 micro-batches (`ResultStoreTest.releasesAConsumedBacklogOverSeveralPolls`). The run was not repeated with it.
 - No safepoint exceeded 5 ms. The longest allocation stall, 62 ms, coincided with no gap above 50 ms.

@@ -110,7 +110,9 @@ final class PairCopier {
 
   /** Releases the copies of a pair that the log has removed. */
   void releaseResults(long nowNanos) {
-    store.poll(Long.MAX_VALUE, nowNanos);
+    do {
+      store.poll(Long.MAX_VALUE, nowNanos);
+    } while (store.hasReleasableEntries());
   }
 
   void poll(SinkPairState pair, ClusterConfig config, long nowNanos) {

@@ -45,6 +45,9 @@ public final class ResultStore {
   /** The heap of a tree node, its key, a ResultEntry and a StoredRecord, also during recovery. */
   public static final int INDEX_BYTES_PER_BATCH = 256;
 
+  /** About 1 ms. The commit of a lagging subscription releases results on both sinks at once. */
+  static final int MAX_RELEASES_PER_POLL = 2048;
+
   private static final int UNSYNCED_PER_PREFETCHED_BYTES = 8;
 
   private final ResultReader reader;
@@ -320,7 +323,7 @@ public final class ResultStore {
   /** Releases what lies below {@code newRetainedOffset}, and writes what is due. */
   public void poll(long newRetainedOffset, long nowNanos) {
     retainedOffset = Math.max(startOffset, newRetainedOffset);
-    while (!entries.isEmpty() && entries.firstEntry().getValue().endOffset <= retainedOffset) {
+    for (int count = 0; count < MAX_RELEASES_PER_POLL && hasReleasableEntries(); count++) {
       writer.releaseEntry(entries.pollFirstEntry().getValue());
     }
     unreadableResults.poll(retainedOffset, nowNanos);
@@ -329,6 +332,11 @@ public final class ResultStore {
     reader.poll(nowNanos);
     writer.writeDueEntries(nowNanos);
     scrubber.poll(nowNanos);
+  }
+
+  /** Returns whether further polls have entries below the retained offset to release. */
+  boolean hasReleasableEntries() {
+    return !entries.isEmpty() && entries.firstEntry().getValue().endOffset <= retainedOffset;
   }
 
   /** Ends at the current last entry, so that a pass is finite under load. */

@@ -51,6 +51,23 @@ final class ResultStoreTest {
     assertThat(store.findGap(1_500)).isEqualTo(2_000);
   }
 
+  @Test
+  void releasesAConsumedBacklogOverSeveralPolls() {
+    for (long offset = 0; offset < END_OFFSET; offset += BATCH_EVENT_COUNT) {
+      addBatch(offset);
+    }
+
+    store.poll(END_OFFSET, 0);
+
+    assertThat(store.containsOffset(0)).isFalse();
+    assertThat(store.containsOffset(END_OFFSET / 2)).isTrue();
+    assertThat(store.findGap(0)).isEqualTo(END_OFFSET);
+    for (int count = 0; count < BATCH_COUNT / ResultStore.MAX_RELEASES_PER_POLL; count++) {
+      store.poll(END_OFFSET, 0);
+    }
+    assertThat(store.containsOffset(END_OFFSET - 1)).isFalse();
+  }
+
   private void addBatch(long firstOffset) {
     store.addResults(
         ResultBatch.newBuilder()
