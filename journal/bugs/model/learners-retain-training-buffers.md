@@ -6,4 +6,4 @@
 - **Fix:** All learners of a thread share one `SparseGradient`. The challengers have one thread; they used any of the disk's threads, each of which then kept its buffers.
 - **Test:** `SparseGradientTest`, `ProcessEnvironmentTest.trainsTheChallengersOnOneThread`.
 - **Failed attempt:** a test that compared allocated bytes. They depend on whether the vector code is compiled yet.
-- **Remains:** the check of a sink's heap does not count these buffers.
+- **Later:** the [memory account](../../memory-account.md) counts these buffers.

@@ -6,4 +6,4 @@
 - **Fix:** The manifest has a copy of its columns.
 - **Test:** `DispatchEncoderTest.aManifestDoesNotRetainThePayload`.
 - **Not chosen:** copying every message that waits in a long queue. It would cover other views too, but costs the role thread most in an overload.
-- **Remains:** the sum of a node's send queues has no bound of its own.
+- **Later:** the [memory account](../../memory-account.md) bounds the sum of a node's send queues.
